@@ -137,7 +137,7 @@ public final class ConsensusCore {
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
         synchronizer = new Synchronizer(context, chain, peerHeights);
-        syncServer = new SyncServer(ports);
+        syncServer = new SyncServer(validatorCount, ports);
         statusExchange = new StatusExchange(context, graph, chain, creator, forks, alerts);
     }
 
@@ -220,7 +220,8 @@ public final class ConsensusCore {
             deadlineMillis = context.getNowMillis();
         }
         verification.startTasks();
-        deadlineMillis = Math.min(deadlineMillis, fetchServer.serveRequests());
+        fetchServer.serveRequests();
+        deadlineMillis = Math.min(deadlineMillis, syncServer.serveRequests());
         boolean isFlushing = context.outbox().flushIfDue();
         if (isFlushing) {
             verification.sendAttestations();

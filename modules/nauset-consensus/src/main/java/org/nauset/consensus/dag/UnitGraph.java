@@ -71,6 +71,11 @@ public final class UnitGraph {
         return units.findFirst(round, creator);
     }
 
+    /** More than 1 only after a fork. */
+    public int countUnits(long round, int creator) {
+        return units.getValues(round, creator).size();
+    }
+
     /** True if a child of reference need not wait for it. A unit that is ordered but not certified is admitted. */
     public boolean isSatisfied(UnitReference reference) {
         return reference.round() < getFloor() || findUnit(reference) != null || history.isOrdered(reference);

@@ -1,18 +1,16 @@
 package org.nauset.consensus.fetch;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.nauset.consensus.context.ServingBudget;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fork.AlertExchange;
@@ -28,64 +26,57 @@ import org.nauset.protocol.unit.UnitReference;
  * both the bytes and the time that it spends, per peer and in total (journal/flooding.md).
  */
 public final class FetchServer {
-    /** A lagging peer asks many validators, so a low rate per peer serves it and still bounds f flooders. */
-    private static final long BYTES_PER_MILLISECOND = 4096;
+    /** A lagging peer asks many validators, so a low rate per peer serves it. */
+    private static final long PEER_BYTES_PER_MILLISECOND = 4096;
+    /** Lets one validator relay about twice the standard load for creators that withhold their units. */
+    private static final long TOTAL_BYTES_PER_MILLISECOND = 8 * PEER_BYTES_PER_MILLISECOND;
 
     private static final long BURST_BYTES = 4L << 20;
     /** What visiting one unit and sending its header and parent list cost. */
     private static final long UNIT_COST_BYTES = 1024;
     /** A unit that is read from the log, which may block, counts this many times. */
     private static final int LOG_READ_COST_FACTOR = 4;
-    /** A peer is charged this multiple of the time that its request took, so it gets at most 1% of the thread. */
-    private static final int PEER_TIME_FACTOR = 100;
-    /** After a request, serving pauses for this multiple of its time, so it takes at most a quarter of the thread. */
-    private static final int PAUSE_FACTOR = 3;
+    /** What a millisecond of serving costs: one peer gets at most 1% of the thread, and all together 8%. */
+    private static final long MILLISECOND_COST_BYTES = 100 * PEER_BYTES_PER_MILLISECOND;
     /** A peer that lacks ordered units this far below the certified height gets them as blocks instead. */
     private static final int ORDERED_ROUND_COUNT = 32;
 
+    private final int validatorCount;
     private final UnitGraph graph;
     private final AlertExchange alerts;
     private final CorePorts ports;
     /** Each peer's latest request; an honest peer has only one open. */
     private final Map<Integer, FetchRequest> waitingRequests = new TreeMap<>();
-    /** By peer, the time at which its token bucket is full again. */
-    private final long[] refillMillis;
 
-    private long resumeMillis = Long.MIN_VALUE;
+    private final ServingBudget budget;
 
     public FetchServer(int validatorCount, UnitGraph graph, AlertExchange alerts, CorePorts ports) {
+        this.validatorCount = validatorCount;
         this.graph = graph;
         this.alerts = alerts;
         this.ports = ports;
-        refillMillis = new long[validatorCount];
-        Arrays.fill(refillMillis, Long.MIN_VALUE);
+        budget = new ServingBudget(
+                validatorCount, ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
     }
 
     public void handleRequest(int peer, FetchRequest request) {
         waitingRequests.put(peer, request);
     }
 
-    /** Serves the peers that have cost least first. Returns when to call it again. */
-    public long serveRequests() {
-        while (!waitingRequests.isEmpty()) {
-            long startMillis = ports.clock().getMonotonicMillis();
-            if (startMillis < resumeMillis) {
-                return resumeMillis;
-            }
-            int peer =
-                    Collections.min(waitingRequests.keySet(), Comparator.comparingLong(index -> refillMillis[index]));
-            refillMillis[peer] = Math.max(refillMillis[peer], startMillis);
-            long budgetBytes = Math.min(
-                    BURST_BYTES - (refillMillis[peer] - startMillis) * BYTES_PER_MILLISECOND,
-                    ports.network().getSendCapacityBytes(peer) / 2);
-            long costBytes = sendAncestors(peer, Objects.requireNonNull(waitingRequests.remove(peer)), budgetBytes);
-            // The first millisecond may be a mere tick of the clock.
-            long elapsedMillis = Math.max(0, ports.clock().getMonotonicMillis() - startMillis - 1);
-            refillMillis[peer] +=
-                    Math.max(Math.ceilDiv(costBytes, BYTES_PER_MILLISECOND), PEER_TIME_FACTOR * elapsedMillis);
-            resumeMillis = startMillis + (1 + PAUSE_FACTOR) * elapsedMillis;
-        }
-        return Long.MAX_VALUE;
+    public void serveRequests() {
+        waitingRequests.forEach(this::serveRequest);
+        waitingRequests.clear();
+    }
+
+    private void serveRequest(int peer, FetchRequest request) {
+        long startMillis = ports.clock().getMonotonicMillis();
+        long budgetBytes = Math.min(
+                BURST_BYTES - budget.getDebtBytes(peer), ports.network().getSendCapacityBytes(peer) / 2);
+        long costBytes = sendAncestors(peer, request, budgetBytes);
+        // The first millisecond may be a mere tick of the clock. The limit keeps a process pause from blocking the
+        // peer.
+        long timeCostBytes = (ports.clock().getMonotonicMillis() - startMillis - 1) * MILLISECOND_COST_BYTES;
+        budget.addDebt(peer, Math.max(costBytes, Math.min(timeCostBytes, 2 * BURST_BYTES)));
     }
 
     /** Returns the cost in bytes. */
@@ -120,18 +111,26 @@ public final class FetchServer {
     /** The requested parents and their ancestors above the requester's newest rounds, in ascending order of round. */
     private Collection<AdmittedUnit> collectAncestors(AdmittedUnit anchor, FetchRequest request) {
         NavigableMap<UnitReference, AdmittedUnit> ancestors = new TreeMap<>();
+        // The slots whose only unit has been examined. Each is a parent of about n units, so this saves most lookups.
+        BitSet visitedSlots = new BitSet();
+        long anchorRound = anchor.getReference().round();
         Deque<AdmittedUnit> stack = new ArrayDeque<>(List.of(anchor));
         while (!stack.isEmpty()) {
             AdmittedUnit child = stack.pop();
             for (UnitReference reference : child.getHeader().listParents(child.getStrongParentDigests())) {
+                int creator = reference.creator();
+                int slotIndex = Math.toIntExact((anchorRound - reference.round()) * validatorCount + creator);
                 boolean isMissing = child.equals(anchor)
-                        ? request.missingCreators().get(reference.creator())
-                        : reference.round()
-                                > request.holdings().get(reference.creator()).newestRound();
+                        ? request.missingCreators().get(creator)
+                        : reference.round() > request.holdings().get(creator).newestRound();
+                AdmittedUnit parent = isMissing && !visitedSlots.get(slotIndex) ? graph.findUnit(reference) : null;
+                if (parent == null) {
+                    continue;
+                }
+                visitedSlots.set(slotIndex, graph.countUnits(reference.round(), creator) == 1);
                 boolean isInOldBlock = reference.round() < graph.getCertifiedHeight() - ORDERED_ROUND_COUNT
                         && graph.isOrdered(reference);
-                AdmittedUnit parent = isMissing && !isInOldBlock ? graph.findUnit(reference) : null;
-                if (parent != null && ancestors.putIfAbsent(reference, parent) == null) {
+                if (!isInOldBlock && ancestors.putIfAbsent(reference, parent) == null) {
                     stack.push(parent);
                 }
             }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.nauset.consensus.context.ServingBudget;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
@@ -19,32 +20,65 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Answers block and snapshot requests on workers: one waiting request per peer, served in arrival order. */
+/** Answers block and snapshot requests on workers: one waiting request per peer, within a shared budget. */
 public final class SyncServer {
     /** Bounds the memory and disk reads that serving takes from ordering. */
     private static final int MAX_OPEN_TASK_COUNT = 2;
+
+    /** What a peer can download from all of its sources together: about eight times the standard load. */
+    private static final long DOWNLOAD_BYTES_PER_MILLISECOND = 128 << 10;
+    /** A peer is served while it owes less than this. */
+    private static final long BURST_BYTES = PeerMessage.SYNC_REPLY_BYTES;
+
+    private static final long POLL_INTERVAL_MILLIS = 20;
 
     private static final int BATCH_UNIT_BYTES = 64;
     private static final int ENTRY_OVERHEAD_BYTES = 55;
 
     private final CorePorts ports;
     private final BlockArchive archive;
-    private final Map<Integer, Supplier<PeerMessage>> waitingRequests = new LinkedHashMap<>();
+    private final ServingBudget budget;
+    private final Map<Integer, Supplier<Reply>> waitingRequests = new LinkedHashMap<>();
     private int openTaskCount;
 
-    public SyncServer(CorePorts ports) {
+    private record Reply(PeerMessage message, long costBytes) {}
+
+    public SyncServer(int validatorCount, CorePorts ports) {
         this.ports = ports;
         archive = ports.store().getArchive();
+        long bytesPerMillisecond =
+                DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, Synchronizer.MAX_DOWNLOADS);
+        budget = new ServingBudget(validatorCount, ports.clock(), bytesPerMillisecond, bytesPerMillisecond);
     }
 
     public void handleBlockRequest(int peer, BlockRequest request) {
-        waitingRequests.put(peer, () -> new BlockReply(request.requestId(), readBlocks(request)));
-        startTasks();
+        waitingRequests.put(peer, () -> readBlocks(request));
     }
 
     public void handleSnapshotRequest(int peer, SnapshotRequest request) {
-        waitingRequests.put(peer, () -> readSnapshotChunk(request));
-        startTasks();
+        waitingRequests.put(peer, () -> {
+            SnapshotReply reply = readSnapshotChunk(request);
+            return new Reply(reply, reply.chunk().getLength());
+        });
+    }
+
+    /** Starts the requests that the budget allows, in arrival order. Returns when to call it again. */
+    public long serveRequests() {
+        for (int peer : List.copyOf(waitingRequests.keySet())) {
+            if (openTaskCount < MAX_OPEN_TASK_COUNT && budget.getDebtBytes(peer) < BURST_BYTES) {
+                openTaskCount++;
+                ports.tasks()
+                        .runTask(
+                                TaskRunner.Priority.BACKGROUND,
+                                Objects.requireNonNull(waitingRequests.remove(peer)),
+                                reply -> {
+                                    openTaskCount--;
+                                    budget.addDebt(peer, reply.costBytes());
+                                    ports.network().send(peer, reply.message());
+                                });
+            }
+        }
+        return waitingRequests.isEmpty() ? Long.MAX_VALUE : ports.clock().getMonotonicMillis() + POLL_INTERVAL_MILLIS;
     }
 
     static long estimateBlockBytes(CertifiedBlock block) {
@@ -55,24 +89,8 @@ public final class SyncServer {
                 + header.payloadBytes();
     }
 
-    private void startTasks() {
-        while (openTaskCount < MAX_OPEN_TASK_COUNT && !waitingRequests.isEmpty()) {
-            int peer = waitingRequests.keySet().iterator().next();
-            openTaskCount++;
-            ports.tasks()
-                    .runTask(
-                            TaskRunner.Priority.BACKGROUND,
-                            Objects.requireNonNull(waitingRequests.remove(peer)),
-                            reply -> {
-                                openTaskCount--;
-                                ports.network().send(peer, reply);
-                                startTasks();
-                            });
-        }
-    }
-
     /** Whole blocks up to the reply size. Only the first is split, if it alone exceeds that size. */
-    private List<BlockReply.Part> readBlocks(BlockRequest request) {
+    private Reply readBlocks(BlockRequest request) {
         List<BlockReply.Part> parts = new ArrayList<>();
         long replyBytes = 0;
         while (parts.size() < request.blockCount() && replyBytes < PeerMessage.SYNC_REPLY_BYTES) {
@@ -91,7 +109,7 @@ public final class SyncServer {
             }
             replyBytes += estimateBlockBytes(block);
         }
-        return parts;
+        return new Reply(new BlockReply(request.requestId(), parts), replyBytes);
     }
 
     private static BlockReply.Part createPart(CertifiedBlock block, int firstEntryIndex) {

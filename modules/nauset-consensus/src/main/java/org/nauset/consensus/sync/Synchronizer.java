@@ -31,9 +31,9 @@ public final class Synchronizer {
 
     private static final long POLL_INTERVAL_MILLIS = 50;
     /** Eight replies of 2 MiB per round trip of 100 ms exceed the disk's rate. */
-    private static final int MAX_DOWNLOADS = 8;
+    static final int MAX_DOWNLOADS = 8;
 
-    private static final int MAX_BACKFILL_DOWNLOADS = 4;
+    private static final int MAX_BACKFILL_DOWNLOADS = 6;
     /** Bounds the blocks that wait for a lower one, and pauses downloads while the disk is behind. */
     private static final long WINDOW_BYTES = 48L << 20;
 

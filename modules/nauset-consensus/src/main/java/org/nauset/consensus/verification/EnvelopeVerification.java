@@ -48,6 +48,7 @@ public final class EnvelopeVerification {
     private final PeerOutbox outbox;
     private final CorePorts ports;
     private final AttestationTable attestations;
+    private final VerifierAssignment assignment;
     private final SlotTable<UnitVerdicts> verdictsByUnit;
     private final Deque<UnitVerdicts> assignedQueue = new ArrayDeque<>();
     private final Deque<UnitVerdicts> orderedQueue = new ArrayDeque<>();
@@ -70,6 +71,7 @@ public final class EnvelopeVerification {
         this.outbox = outbox;
         this.ports = ports;
         attestations = new AttestationTable(genesis);
+        assignment = new VerifierAssignment(genesis, settings.validatorIndex());
         verdictsByUnit = new SlotTable<>(genesis.getValidatorCount());
     }
 
@@ -80,11 +82,9 @@ public final class EnvelopeVerification {
             return;
         }
         boolean isAssigned = !settings.tuning().sharesVerification()
-                || (creator != settings.validatorIndex()
-                        && attestations.isAssigned(
-                                settings.validatorIndex(),
-                                unit.getReference(),
-                                ports.clock().getMonotonicMillis()));
+                || assignment
+                        .selectVerifiers(unit.getReference(), ports.clock().getMonotonicMillis())
+                        .get(settings.validatorIndex());
         UnitVerdicts verdicts = getVerdicts(unit);
         if (isAssigned && !verdicts.isAllValid() && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
             verdicts.isAssigned = true;
@@ -106,7 +106,8 @@ public final class EnvelopeVerification {
         for (UnitReference unit : attestation.units()) {
             if (unit.round() >= graph.getCertifiedHeight() - ATTESTATION_ROUNDS
                     && unit.round() <= graph.getHighestRound() + ATTESTATION_ROUNDS) {
-                attestations.addAttestation(peer, unit, nowMillis);
+                attestations.addAttestation(peer, unit);
+                assignment.recordActivity(peer, nowMillis);
                 UnitVerdicts verdicts = findVerdicts(unit);
                 if (verdicts != null && !verdicts.isAllValid() && attestations.isAttested(unit)) {
                     verdicts.markAllValid();
@@ -118,7 +119,17 @@ public final class EnvelopeVerification {
     /** Starts a pass over the envelopes of an ordered unit that have no verdict, unless one is running. */
     public void requireVerdicts(AdmittedUnit unit) {
         UnitVerdicts verdicts = getVerdicts(unit);
-        if (!verdicts.isAllValid() && !verdicts.isBusy() && unit.getEnvelopeCount() > 0) {
+        if (verdicts.isAllValid() || unit.getEnvelopeCount() == 0) {
+            return;
+        }
+        if (!verdicts.isOrdered) {
+            verdicts.isOrdered = true;
+            assignment.recordUnattestedUnit(
+                    unit.getReference(),
+                    attestations.getAttesters(unit.getReference()),
+                    ports.clock().getMonotonicMillis());
+        }
+        if (!verdicts.isBusy()) {
             enqueueUnit(verdicts, orderedQueue);
         }
     }
@@ -166,6 +177,7 @@ public final class EnvelopeVerification {
     public void pruneCertified() {
         verdictsByUnit.removeBelow(graph.getFloor());
         attestations.pruneBelow(graph.getCertifiedHeight() - ATTESTATION_ROUNDS);
+        assignment.decayMissScores();
     }
 
     public long getVerifiedSignatureCount() {

@@ -17,6 +17,7 @@ public final class UnitVerdicts {
     int openTaskCount;
     boolean isQueued;
     boolean isAssigned;
+    boolean isOrdered;
 
     UnitVerdicts(AdmittedUnit unit) {
         this.unit = unit;

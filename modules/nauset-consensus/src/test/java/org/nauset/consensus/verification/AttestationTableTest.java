@@ -19,20 +19,20 @@ class AttestationTableTest {
     @Test
     void countsTheCreatorAndEachAttesterOnce() {
         for (int validatorIndex : new int[] {0, 0, 1, 1}) {
-            table.addAttestation(validatorIndex, unit, 0);
+            table.addAttestation(validatorIndex, unit);
         }
         assertThat(table.isAttested(unit)).isFalse();
 
-        table.addAttestation(2, unit, 0);
+        table.addAttestation(2, unit);
         assertThat(table.isAttested(unit)).isTrue();
     }
 
     @Test
     void attestationsDoNotApplyToAForkOrAnotherRound() {
         UnitReference fork = new UnitReference(0, 5, UnitPayload.computeDigest(Bytes.EMPTY));
-        table.addAttestation(1, fork, 0);
-        table.addAttestation(2, unit, 0);
-        table.addAttestation(3, unit, 0);
+        table.addAttestation(1, fork);
+        table.addAttestation(2, unit);
+        table.addAttestation(3, unit);
 
         assertThat(table.isAttested(unit)).isTrue();
         assertThat(table.isAttested(fork)).isFalse();

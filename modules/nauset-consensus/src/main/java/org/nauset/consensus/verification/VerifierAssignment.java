@@ -1,0 +1,78 @@
+package org.nauset.consensus.verification;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * Which validators check which unit: the first reliable ones on a ring that starts at a point given by the unit's digest.
+ * Validators that disagree about who is reliable still choose nearly the same verifiers.
+ */
+final class VerifierAssignment {
+    /** Verifiers beyond the f needed, so that one slow or crashed verifier does not force everyone to verify. */
+    private static final int SPARE_VERIFIER_COUNT = 2;
+    /** A validator that has attested nothing for this long is assumed to verify nothing. */
+    private static final long ATTESTER_TIMEOUT_MILLIS = 1000;
+    /** Miss scores decay over this many heights. */
+    private static final double MISS_DECAY_HEIGHTS = 256;
+    /** Times n, the miss score that is always tolerated: about 2% of a validator's assignments. */
+    private static final int TOLERATED_MISSES_PER_VALIDATOR = 2;
+
+    private final int ownIndex;
+    private final int validatorCount;
+    private final int faultBound;
+    private final long[] activeUntilMillis;
+    private final double[] missScores;
+    private double maxMissScore = Double.MAX_VALUE;
+
+    VerifierAssignment(Genesis genesis, int ownIndex) {
+        this.ownIndex = ownIndex;
+        validatorCount = genesis.getValidatorCount();
+        faultBound = genesis.getFaultBound();
+        activeUntilMillis = new long[validatorCount];
+        Arrays.fill(activeUntilMillis, Long.MIN_VALUE);
+        missScores = new double[validatorCount];
+    }
+
+    void recordActivity(int validator, long nowMillis) {
+        activeUntilMillis[validator] = nowMillis + ATTESTER_TIMEOUT_MILLIS;
+    }
+
+    /** The unit was ordered with too few attesters, which counts against its other verifiers. */
+    void recordUnattestedUnit(UnitReference unit, BitSet attesters, long nowMillis) {
+        BitSet missingVerifiers = selectVerifiers(unit, nowMillis);
+        missingVerifiers.andNot(attesters);
+        missingVerifiers.clear(ownIndex);
+        missingVerifiers.stream().forEach(validator -> missScores[validator]++);
+    }
+
+    /**
+     * Call once per height. The limit is relative to the (f + 1)-th highest score, so at most f validators exceed it, and
+     * an overload that delays all attestations adds no verifier.
+     */
+    void decayMissScores() {
+        Arrays.setAll(missScores, validator -> missScores[validator] * (1 - 1 / MISS_DECAY_HEIGHTS));
+        double[] sortedScores = missScores.clone();
+        Arrays.sort(sortedScores);
+        maxMissScore =
+                2 * sortedScores[validatorCount - 1 - faultBound] + TOLERATED_MISSES_PER_VALIDATOR * validatorCount;
+    }
+
+    /** This validator always counts itself as reliable. */
+    BitSet selectVerifiers(UnitReference unit, long nowMillis) {
+        BitSet verifiers = new BitSet(validatorCount);
+        int remainingCount = faultBound + Math.min(SPARE_VERIFIER_COUNT, faultBound / 8);
+        int firstIndex = Math.floorMod(unit.digest().word0(), validatorCount);
+        for (int offset = 0; offset < validatorCount && remainingCount > 0; offset++) {
+            int index = (firstIndex + offset) % validatorCount;
+            boolean isReliable =
+                    index == ownIndex || (nowMillis < activeUntilMillis[index] && missScores[index] <= maxMissScore);
+            if (index != unit.creator() && isReliable) {
+                verifiers.set(index);
+                remainingCount--;
+            }
+        }
+        return verifiers;
+    }
+}

@@ -117,7 +117,7 @@ public final class ConsensusCore {
         forks = new ForkRegistry(settings.validatorIndex(), ports);
         alerts = new AlertExchange(cluster, settings.validatorIndex(), keys.checkpointShareKey(), graph, forks, ports);
         withholding = new WithholdingDetector(validatorCount);
-        fetcher = new UnitFetcher(validatorCount, graph, pendingUnits, resolver, withholding, ports);
+        fetcher = new UnitFetcher(validatorCount, graph, pendingUnits, resolver, withholding, forks::isMuted, ports);
         fetchServer = new FetchServer(validatorCount, graph, alerts, ports);
         beacon = new Beacon(cluster, ports.tasks());
         orderer = new Orderer(validatorCount, genesis.parameters().fixedVotes(), state.getHistory(), beacon::findValue);

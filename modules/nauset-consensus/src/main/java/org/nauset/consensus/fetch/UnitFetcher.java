@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.ParentResolver;
@@ -56,6 +57,7 @@ public final class UnitFetcher {
     private final PendingUnits pendingUnits;
     private final ParentResolver resolver;
     private final WithholdingDetector withholding;
+    private final IntPredicate isForker;
     private final CorePorts ports;
     private final List<Source> sources;
     private final Map<Slot, OpenRequest> claims = new HashMap<>();
@@ -68,8 +70,10 @@ public final class UnitFetcher {
             PendingUnits pendingUnits,
             ParentResolver resolver,
             WithholdingDetector withholding,
+            IntPredicate isForker,
             CorePorts ports) {
         this.withholding = withholding;
+        this.isForker = isForker;
         this.graph = graph;
         this.pendingUnits = pendingUnits;
         this.resolver = resolver;
@@ -165,7 +169,11 @@ public final class UnitFetcher {
             return false;
         }
         boolean isTrusted = !source.isUnreliable && !withholding.isWithheld(new Slot(graph.getQuorumRound(), peer));
-        OpenRequest request = new OpenRequest(anchor.getReference(), isTrusted ? slots : List.of(), nowMillis, isDeep);
+        // Each peer may have linked another variant of a forker's unit, so a reply for that slot replaces no other.
+        List<Slot> claimedSlots = slots.stream()
+                .filter(slot -> isTrusted && !isForker.test(slot.creator()))
+                .toList();
+        OpenRequest request = new OpenRequest(anchor.getReference(), claimedSlots, nowMillis, isDeep);
         request.claimedSlots().forEach(slot -> claims.put(slot, request));
         source.request = request;
         source.hasProgress = false;

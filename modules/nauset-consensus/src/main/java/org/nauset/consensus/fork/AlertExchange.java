@@ -2,10 +2,12 @@ package org.nauset.consensus.fork;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.threshold.ShareCombiner;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -45,7 +48,9 @@ public final class AlertExchange {
     private final ShareCombiner combiner;
     /** Durable and not yet certified, by forker. */
     private final Map<Integer, OwnAlert> ownAlerts = new TreeMap<>();
-    // The next three are keyed by formatKey.
+    // The next four are keyed by formatKey.
+    private final Set<String> signingKeys = new HashSet<>();
+
     private final Map<String, Digest> choices = new HashMap<>();
     private final Map<String, Bytes> durableShares = new HashMap<>();
     private final Map<String, AlertCertificate> certificates = new TreeMap<>();
@@ -141,12 +146,18 @@ public final class AlertExchange {
             return;
         }
         // Sending the share before the choice is durable would permit a second choice after a restart.
-        ports.store()
-                .requestSync(() -> ports.network()
-                        .send(
-                                peer,
-                                new AlertShare(
-                                        alert.forker(), durableShares.computeIfAbsent(key, _ -> signAlert(alert)))));
+        if (signingKeys.add(key)) {
+            ports.store().requestSync(() -> sendShare(alert));
+        }
+    }
+
+    /** Signs on a worker: f simultaneous forkers cause f times q alerts. */
+    private void sendShare(Alert alert) {
+        ports.tasks().runTask(TaskRunner.Priority.VERIFICATION, () -> signAlert(alert), share -> {
+            signingKeys.remove(formatKey(alert));
+            durableShares.put(formatKey(alert), share);
+            ports.network().send(alert.sender(), new AlertShare(alert.forker(), share));
+        });
     }
 
     public void handleShare(int peer, AlertShare share) {
@@ -156,13 +167,14 @@ public final class AlertExchange {
         }
     }
 
-    /** Verifies on the consensus thread, since the listed unit is the next message. It happens once per sender and forker. */
+    /** Verifies on the consensus thread, since the listed unit is the next message. It happens at most once per sender and forker, and only if the certificate lists a further unit. */
     public void handleCertificate(int peer, AlertCertificate certificate) {
         Alert alert = certificate.alert();
         if (!forks.isMuted(alert.forker())
                 || forgingPeers.get(peer)
                 || certificates.containsKey(formatKey(alert))
-                || isObsolete(alert)) {
+                || alert.units().stream()
+                        .allMatch(unit -> unit.round() < graph.getFloor() || certificatesByUnit.containsKey(unit))) {
             return;
         }
         if (cluster.getCheckpointKey()

@@ -22,7 +22,12 @@ verifiers when validators disagree about who is alive. Measured: 36% of signatur
 and 51% with 21 killed. So attestations nearly always arrive before a unit is ordered, although the first estimate, from the longest
 link, was that they often would not.
 
-Cost: a validator that attests just enough to look active forces local checks. That costs CPU, never correctness.
+At first any attestation made a validator active. The lab's flooder attests invented digests, so it stayed in the ring, too few
+honest validators were assigned, and every unit was checked after it was ordered: on the path of each receipt.
+`VerifierAssignment` now counts a miss against each assigned verifier of such a unit. An absolute limit on misses was rejected
+without building, because an overload delays every attestation, and more verifiers would deepen it. The limit is twice the
+(f + 1)-th highest count. With 7 of 22 attesting nothing, the test's share of unattested units stays under 15%; by arithmetic it
+would otherwise be nearly all.
 
 ## Merging
 

@@ -23,8 +23,6 @@ import org.nauset.protocol.unit.UnitReference;
 public final class ParentSelector {
     /** How long to wait for a quorum without avoided creators; about the longest one-way delay between continents. */
     private static final long PARENT_TIMEOUT_MILLIS = 200;
-    /** Bounds the wait over successive rounds, which peers may complete faster than PARENT_TIMEOUT_MILLIS. */
-    private static final long TOTAL_TIMEOUT_MILLIS = 1_000;
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -36,10 +34,8 @@ public final class ParentSelector {
     private final WithholdingDetector withholding;
     private final boolean avoidsLateParents;
     private final int quorumSize;
-    private long waitingRound;
-    private long waitingSinceMillis;
-    /** When the wait for the next own unit ends in any round; Long.MAX_VALUE until that wait starts. */
-    private long totalDeadlineMillis = Long.MAX_VALUE;
+    /** When the wait for the next own unit ends, even if peers complete further rounds; Long.MAX_VALUE until it starts. */
+    private long deadlineMillis = Long.MAX_VALUE;
 
     public ParentSelector(
             CoreContext context, UnitGraph graph, WithholdingDetector withholding, IntPredicate isFaulty) {
@@ -69,21 +65,16 @@ public final class ParentSelector {
                     .mapToObj(creator -> new UnitReference(creator, 0, Digest.ZERO))
                     .toList();
         }
-        if (parentRound != waitingRound) {
-            waitingRound = parentRound;
-            waitingSinceMillis = context.getNowMillis();
-        }
         List<SignedHeader> admitted = listUnits(parentRound, _ -> true);
         List<SignedHeader> selected = listUnits(parentRound, createPreference(parentRound));
         if (selected.size() < quorumSize) {
             List<SignedHeader> trusted = listUnits(parentRound, isFaulty.negate());
-            totalDeadlineMillis = Math.min(totalDeadlineMillis, context.getNowMillis() + TOTAL_TIMEOUT_MILLIS);
-            boolean isWaiting =
-                    context.getNowMillis() < Math.min(waitingSinceMillis + PARENT_TIMEOUT_MILLIS, totalDeadlineMillis);
+            deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + PARENT_TIMEOUT_MILLIS);
+            boolean isWaiting = context.getNowMillis() < deadlineMillis;
             selected = isWaiting ? List.of() : trusted.size() >= quorumSize ? trusted : admitted;
         }
         if (!selected.isEmpty()) {
-            totalDeadlineMillis = Long.MAX_VALUE;
+            deadlineMillis = Long.MAX_VALUE;
         }
         return context.ports().parentOverride().selectParents(admitted, selected).stream()
                 .map(SignedHeader::getReference)

@@ -9,7 +9,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
@@ -118,16 +117,7 @@ class ClusterProcessTest {
         ValidatorProcesses.stopProcesses(processes);
         MoreFiles.deleteRecursively(layout.getDataDirectory(3));
         // Validator 2 also returns with a rotated TLS key.
-        Path configFile = layout.getValidatorConfigFile(2);
-        runCommand(
-                        "validator",
-                        "generate-tls",
-                        "--config",
-                        configFile,
-                        "--output",
-                        configFile.resolveSibling("new.pem"))
-                .assertSuccess();
-        Files.writeString(configFile, "tls_identity_file = 'new.pem'\n", StandardOpenOption.APPEND);
+        TlsRotation.rotateTlsKey(directory, layout.getValidatorConfigFile(2));
         runClusterCommand("start").assertSuccess();
 
         assertThat(getField(submitText(0, "after restart").assertSuccess(), "sequence"))

@@ -140,17 +140,10 @@ class ConsortiumProcessTest {
     /** The other validators' configurations stay unchanged. */
     private void moveValidator(Path gatewayConfig) throws Exception {
         Path configFile = getMemberFile(ABSENT_INDEX, "validator.toml");
-        runCommand(
-                        "validator",
-                        "generate-tls",
-                        "--config",
-                        configFile,
-                        "--output",
-                        configFile.resolveSibling("new.pem"))
-                .assertSuccess();
+        TlsRotation.rotateTlsKey(directory, configFile);
         Files.writeString(
                 configFile,
-                "tls_identity_file = 'new.pem'\npeer_listen_address = '%s'\nclient_listen_address = '%s'\n"
+                "peer_listen_address = '%s'\nclient_listen_address = '%s'\n"
                         .formatted(
                                 addresses.getLast().peerAddress(),
                                 addresses.getLast().clientAddress()),

@@ -10,6 +10,7 @@ import org.nauset.lab.history.ShardHistory;
 import org.nauset.lab.history.ViolationLog;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.ShardMeasurements;
+import org.nauset.lab.scenario.Phase;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.file.JsonDocuments;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Parameters;
 /** The last step of a run. */
 @Command(name = "merge", description = "Checks the collected results of a run and prints its summary.")
 public final class MergeCommand implements Callable<Integer> {
+    /** An instruction is unfinished although the scenario keeps a quorum. Exit code 2 is a usage error. */
+    public static final int UNFINISHED_EXIT_CODE = 3;
+
     @Parameters(paramLabel = "SCENARIO", description = "The scenario file of the run.")
     @SuppressWarnings("NullAway.Init") // Set by picocli.
     private Path scenarioFile;
@@ -37,7 +41,7 @@ public final class MergeCommand implements Callable<Integer> {
     /**
      * Writes summary.json and time-series.csv to resultsDirectory, and prints the summary as one line.
      *
-     * @return the exit code: 1 if there is a violation, otherwise 0
+     * @return the exit code: 1 if there is a violation, otherwise {@link #UNFINISHED_EXIT_CODE} or 0
      */
     public static int mergeResults(Scenario scenario, Path resultsDirectory) {
         Set<Integer> honestValidators = IntStream.range(0, scenario.validatorCount())
@@ -49,21 +53,30 @@ public final class MergeCommand implements Callable<Integer> {
         ViolationLog violationLog = new ViolationLog();
         boolean hasRetention = scenario.validatorSettings().containsKey("retention_bytes");
         new HistoryChecker(scenario.gatewayCount(), honestValidators, hasRetention).checkHistory(history, violationLog);
-        checkShards(shards, history.shards(), violationLog);
+        checkShards(scenario, shards, history.shards(), violationLog);
 
         Violations violations = violationLog.getViolations();
         violations.descriptions().forEach(description -> System.err.println("violation: " + description));
         RunMeasurements measurements = new RunMeasurements(scenario.load(), shards);
-        TimeSeriesFile.write(resultsDirectory.resolve("time-series.csv"), scenario.faults(), measurements);
+        TimeSeriesFile.write(resultsDirectory.resolve("time-series.csv"), scenario, measurements);
         String summary = JsonDocuments.formatDocument(
                 RunSummary.createSummary(scenario, measurements, history, violations), false);
         TextFiles.writeText(resultsDirectory.resolve("summary.json"), summary + "\n");
         System.out.println(summary);
-        return violations.count() == 0 ? 0 : 1;
+        if (violations.count() > 0) {
+            return 1;
+        }
+        long unfinishedCount = measurements.sumMeasuredLoad().getUnfinishedCount();
+        if (unfinishedCount > 0 && scenario.keepsQuorum()) {
+            System.err.printf(
+                    "unfinished_count=%d; expected a receipt or an error for every instruction%n", unfinishedCount);
+            return UNFINISHED_EXIT_CODE;
+        }
+        return 0;
     }
 
     private static void checkShards(
-            List<ShardMeasurements> shards, List<ShardHistory> histories, ViolationLog violations) {
+            Scenario scenario, List<ShardMeasurements> shards, List<ShardHistory> histories, ViolationLog violations) {
         List<String> measuredNames =
                 shards.stream().map(ShardMeasurements::shardName).sorted().toList();
         List<String> expectedNames =
@@ -77,6 +90,18 @@ public final class MergeCommand implements Callable<Integer> {
                 .toList();
         if (startMillis.size() > 1) {
             violations.addViolation("the shards have startMillis=%s; expected one value", startMillis);
+        }
+        List<Integer> expectedSeconds =
+                Phase.computePhases(scenario).stream().map(Phase::fromSecond).toList();
+        for (ShardMeasurements shard : shards) {
+            List<Integer> seconds = shard.phases().stream()
+                    .map(ShardMeasurements.PhaseMembers::fromSecond)
+                    .toList();
+            if (!seconds.containsAll(expectedSeconds)) {
+                violations.addViolation(
+                        "shard=%s ran a scenario with phases from seconds=%s; expected %s",
+                        shard.shardName(), seconds, expectedSeconds);
+            }
         }
     }
 }

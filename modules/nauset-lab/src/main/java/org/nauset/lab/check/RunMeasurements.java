@@ -21,7 +21,6 @@ final class RunMeasurements {
     private final List<ShardMeasurements> shards;
     private final NavigableMap<Integer, Outcomes> seconds = new TreeMap<>();
     private final NavigableMap<Integer, Long> finalizedCounts = new TreeMap<>();
-    private final NavigableMap<Integer, Outcomes> members = new TreeMap<>();
 
     RunMeasurements(Load load, List<ShardMeasurements> shards) {
         this.load = load;
@@ -29,7 +28,6 @@ final class RunMeasurements {
         warmupSecondCount = LoadRecorder.countWarmupSeconds(load);
         for (ShardMeasurements shard : shards) {
             addEncoded(seconds, -warmupSecondCount, shard.seconds());
-            addEncoded(members, 0, shard.members());
             for (int i = 0; i < shard.finalizedCounts().size(); i++) {
                 finalizedCounts.merge(
                         i - warmupSecondCount, shard.finalizedCounts().get(i), Long::sum);
@@ -47,8 +45,24 @@ final class RunMeasurements {
         return shards;
     }
 
-    Collection<Outcomes> getMembers() {
+    /** By member index, the instructions of the phases that start from fromSecond to before untilSecond. */
+    Collection<Outcomes> sumMembers(int fromSecond, int untilSecond) {
+        Map<Integer, Outcomes> members = new TreeMap<>();
+        shards.stream()
+                .flatMap(shard -> shard.phases().stream())
+                .filter(phase -> fromSecond <= phase.fromSecond() && phase.fromSecond() < untilSecond)
+                .forEach(phase -> addEncoded(members, 0, phase.members()));
         return members.values();
+    }
+
+    Outcomes sumReconnects() {
+        Outcomes sum = new Outcomes();
+        shards.forEach(shard -> sum.addEncoded(shard.reconnects()));
+        return sum;
+    }
+
+    Outcomes sumMeasuredLoad() {
+        return sumSeconds(0, getLoadEndSecond());
     }
 
     int getFirstSecond() {
@@ -76,10 +90,10 @@ final class RunMeasurements {
         return sum;
     }
 
-    /** Every 10 s window that starts at a whole second; one shorter window if the load is shorter. */
-    List<Outcomes> computeWindows() {
-        return IntStream.rangeClosed(0, Math.max(0, getLoadEndSecond() - WINDOW_SECONDS))
-                .mapToObj(second -> sumSeconds(second, second + WINDOW_SECONDS))
+    /** Every 10 s window that starts at a whole second; one shorter window if the interval is shorter. */
+    List<Outcomes> computeWindows(int fromSecond, int untilSecond) {
+        return IntStream.rangeClosed(fromSecond, Math.max(fromSecond, untilSecond - WINDOW_SECONDS))
+                .mapToObj(second -> sumSeconds(second, Math.min(untilSecond, second + WINDOW_SECONDS)))
                 .toList();
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.lab.history.OrderDigest;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.Outcomes;
+import org.nauset.lab.scenario.Phase;
 import org.nauset.lab.scenario.Scenario;
 
 /** Builds the summary of a run. docs/lab-measurement.md defines its fields. */
@@ -38,7 +39,7 @@ final class RunSummary {
     }
 
     private void addTotals(Scenario scenario, RunMeasurements measurements) {
-        Outcomes total = measurements.sumSeconds(0, measurements.getLoadEndSecond());
+        Outcomes total = measurements.sumMeasuredLoad();
         root.put("offered_count", total.getOfferedCount())
                 .put("finalized_count", total.getFinalizedCount())
                 .put("refused_count", total.getRefusedCount())
@@ -49,10 +50,21 @@ final class RunSummary {
                 .put("finalized_per_second", roundValue(measurements.computeFinalizedPerSecond()))
                 .put("p50_ms", total.computePercentileMillis(50))
                 .put("p99_ms", total.computePercentileMillis(99))
-                .put("max_ms", total.computePercentileMillis(100))
-                .put("worst_window_p99_ms", computeWorstP99Millis(measurements.computeWindows()))
-                .put("worst_member_p99_ms", computeWorstP99Millis(measurements.getMembers()))
-                .put("longest_gap_ms", measurements.computeLongestGapMillis());
+                .put("max_ms", total.computePercentileMillis(100));
+        addWorstLatencies(root, measurements, 0, measurements.getLoadEndSecond());
+        root.put("longest_gap_ms", measurements.computeLongestGapMillis());
+        Outcomes reconnects = measurements.sumReconnects();
+        if (reconnects.getOfferedCount() > 0) {
+            root.put("reconnect_count", reconnects.getOfferedCount())
+                    .put("reconnect_p50_ms", reconnects.computePercentileMillis(50))
+                    .put("reconnect_max_ms", reconnects.computePercentileMillis(100));
+        }
+    }
+
+    private static void addWorstLatencies(
+            ObjectNode node, RunMeasurements measurements, int fromSecond, int untilSecond) {
+        node.put("worst_window_p99_ms", computeWorstP99Millis(measurements.computeWindows(fromSecond, untilSecond)))
+                .put("worst_member_p99_ms", computeWorstP99Millis(measurements.sumMembers(fromSecond, untilSecond)));
     }
 
     private static @Nullable Long computeWorstP99Millis(Collection<Outcomes> groups) {
@@ -120,7 +132,7 @@ final class RunSummary {
 
     private void addPhases(Scenario scenario, RunMeasurements measurements) {
         ArrayNode phases = root.putArray("phases");
-        for (FaultPhase phase : FaultPhase.computePhases(scenario.faults(), measurements.getLoadEndSecond())) {
+        for (Phase phase : Phase.computePhases(scenario)) {
             Outcomes outcomes = measurements.sumSeconds(phase.fromSecond(), phase.untilSecond());
             ObjectNode node = phases.addObject()
                     .put("from_seconds", phase.fromSecond())
@@ -128,7 +140,10 @@ final class RunSummary {
                     .putPOJO("faults", phase.activeActions())
                     .put("p50_ms", outcomes.computePercentileMillis(50))
                     .put("p99_ms", outcomes.computePercentileMillis(99))
-                    .put("refused_count", outcomes.getRefusedCount());
+                    .put("offered_count", outcomes.getOfferedCount())
+                    .put("refused_count", outcomes.getRefusedCount())
+                    .put("unfinished_count", outcomes.getUnfinishedCount());
+            addWorstLatencies(node, measurements, phase.fromSecond(), phase.untilSecond());
             int settledSecond = phase.fromSecond() + SETTLING_SECONDS;
             if (settledSecond < phase.untilSecond()) {
                 Outcomes settled = measurements.sumSeconds(settledSecond, phase.untilSecond());
@@ -141,7 +156,7 @@ final class RunSummary {
         ArrayNode offeredCounts = root.putArray("member_offered_counts");
         ArrayNode refusedCounts = root.putArray("member_refused_counts");
         ArrayNode p99Millis = root.putArray("member_p99_ms");
-        for (Outcomes member : measurements.getMembers()) {
+        for (Outcomes member : measurements.sumMembers(0, measurements.getLoadEndSecond())) {
             offeredCounts.add(member.getOfferedCount());
             refusedCounts.add(member.getRefusedCount());
             p99Millis.add(member.computePercentileMillis(99));

@@ -3,14 +3,14 @@ package org.nauset.lab.check;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.nauset.lab.load.Outcomes;
-import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.scenario.Phase;
+import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.ConfigException;
 
 /** The per-second CSV file of a run, with the warm-up as negative seconds. */
@@ -38,7 +38,7 @@ public final class TimeSeriesFile {
 
     private TimeSeriesFile() {}
 
-    static void write(Path file, List<Fault> faults, RunMeasurements measurements) {
+    static void write(Path file, Scenario scenario, RunMeasurements measurements) {
         CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
         try (CSVPrinter printer = new CSVPrinter(Files.newBufferedWriter(file), format)) {
             printer.printRecord(Stream.of(Column.values()).map(Column::getName));
@@ -54,7 +54,7 @@ public final class TimeSeriesFile {
                         formatPercentile(outcomes, 50),
                         formatPercentile(outcomes, 99),
                         formatPercentile(outcomes, 100),
-                        String.join("+", FaultPhase.findActions(faults, second)));
+                        String.join("+", Phase.findActions(scenario, second)));
             }
         } catch (IOException exception) {
             throw new ConfigException(file, exception);

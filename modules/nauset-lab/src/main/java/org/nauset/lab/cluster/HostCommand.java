@@ -37,6 +37,7 @@ import picocli.CommandLine.Option;
         name = "host",
         description = {
             "Runs one validator of a prepared cluster through a scenario, records its order and exits.",
+            "It first waits for any earlier run of that validator in the same data directory.",
             "After a crash of the host, the same command continues the run. Network actions are not applied."
         })
 @SuppressWarnings("NullAway.Init") // Set by picocli.
@@ -106,6 +107,16 @@ public final class HostCommand implements Callable<Integer> {
         FaultClock clock = new FaultClock(scenario);
         clock.setOrigin(startUnixSeconds * 1000);
         checkOptions(scenario, clock);
+        Path lockFile = dataDirectory.resolve("validator-" + validatorIndex + ".lock");
+        try (HostLock _ = HostLock.acquireLock(lockFile, startUnixSeconds)) {
+            // The wait for an earlier run may have outlasted this one.
+            checkOptions(scenario, clock);
+            return runValidator(scenario, scenarioFile, clock);
+        }
+    }
+
+    private int runValidator(Scenario scenario, Path scenarioFile, FaultClock clock)
+            throws IOException, InterruptedException {
         DealtCluster cluster = PreparedCluster.read(clusterDirectory, scenario);
         ValidatorSetup setup = new ValidatorSetup(
                 scenario,
@@ -152,7 +163,6 @@ public final class HostCommand implements Callable<Integer> {
         Path installedMarker = layout.directory().resolve("installed");
         boolean isFirstStart = !Files.exists(installedMarker);
         if (isFirstStart) {
-            Files.createDirectories(dataDirectory);
             for (Path path : MoreFiles.listFiles(dataDirectory)) {
                 if (path.getFileName().toString().matches(getRunDirectoryPrefix() + "\\d+")) {
                     Directories.deleteTree(path);

@@ -91,6 +91,16 @@ final class GatewayApplication {
         return gateway.waitForConnection();
     }
 
+    /** Starts the gateway, and measures the time from the fault time {@code restartSeconds} to its connection. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A gateway that never connects is infinitely late.
+    void restartGateway(double restartSeconds) {
+        LoadRecorder measurements = environment.measurements();
+        measurements.recordRestart();
+        startGateway()
+                .thenRun(() -> measurements.recordReconnect(
+                        restartSeconds, environment.clock().getMicros()));
+    }
+
     /** Stops without waiting for open instructions. Arrivals are refused until the next start. */
     synchronized void crashGateway() {
         if (gateway != null) {

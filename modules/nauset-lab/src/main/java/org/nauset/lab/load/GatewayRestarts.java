@@ -32,7 +32,6 @@ final class GatewayRestarts {
     }
 
     /** Holds the application's lock, so that an immediate restart refuses no arrival. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The gateway accepts instructions before it is connected.
     private void applyFaults(GatewayApplication application, double seconds) {
         List<Fault> ownFaults =
                 faults.stream().filter(application::isAffectedBy).toList();
@@ -42,7 +41,7 @@ final class GatewayRestarts {
             }
             if (!application.isRunning()
                     && ownFaults.stream().noneMatch(fault -> fault.hasEnd() && fault.isActiveAt(seconds))) {
-                application.startGateway();
+                application.restartGateway(seconds);
             }
         }
     }

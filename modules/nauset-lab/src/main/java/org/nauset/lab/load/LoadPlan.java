@@ -1,13 +1,16 @@
 package org.nauset.lab.load;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.lab.scenario.Burst;
 import org.nauset.lab.scenario.Load;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.ConfigException;
@@ -17,7 +20,7 @@ final class LoadPlan {
     private static final String IN_FLIGHT_KEY = "max_in_flight_instructions";
 
     private final Scenario scenario;
-    /** By gateway index: the rate, or with a trace the number of arrivals. */
+    /** By gateway index: the steady rate, or with a trace the number of arrivals. */
     private final double[] gatewayWeights;
 
     LoadPlan(Scenario scenario) {
@@ -57,7 +60,15 @@ final class LoadPlan {
     ArrivalSource openArrivals(List<Integer> gatewayIndexes) {
         Load load = scenario.load();
         if (!load.hasTrace()) {
-            return new PoissonArrivals(scenario.seed(), gatewayWeights, gatewayIndexes, load.payloadBytes());
+            List<PoissonArrivals.Source> sources = new ArrayList<>();
+            sources.add(new PoissonArrivals.Source(
+                    gatewayIndex -> gatewayWeights[gatewayIndex],
+                    0,
+                    Long.MAX_VALUE,
+                    load.payloadBytes(),
+                    load.payloadBytes()));
+            load.bursts().forEach(burst -> sources.add(createSource(burst)));
+            return new PoissonArrivals(scenario.seed(), sources, gatewayIndexes);
         }
         BitSet selected = new BitSet();
         gatewayIndexes.forEach(selected::set);
@@ -66,6 +77,18 @@ final class LoadPlan {
                 scenario.gatewayCount(),
                 scenario.parameters().maxPayloadBytes(),
                 selected::get);
+    }
+
+    private PoissonArrivals.Source createSource(Burst burst) {
+        Set<Integer> gateways = Set.copyOf(burst.gateways());
+        double gatewayRate = burst.rate() / (gateways.isEmpty() ? scenario.gatewayCount() : gateways.size());
+        double warmupSeconds = scenario.load().warmupSeconds();
+        return new PoissonArrivals.Source(
+                gatewayIndex -> gateways.isEmpty() || gateways.contains(gatewayIndex) ? gatewayRate : 0,
+                LoadRecorder.toMicros(warmupSeconds + burst.atSeconds()),
+                LoadRecorder.toMicros(warmupSeconds + burst.untilSeconds()),
+                burst.minPayloadBytes(),
+                burst.payloadBytes());
     }
 
     /** @throws ConfigException if client_settings has an unknown key or an invalid value */

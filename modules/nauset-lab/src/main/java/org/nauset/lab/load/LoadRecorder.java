@@ -4,14 +4,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.nauset.lab.scenario.Load;
+import org.nauset.lab.scenario.Phase;
+import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
  * Collects the measurements of one load process. Thread-safe. All times are microseconds from the start of the warm-up.
- * Memory is about 8 KiB per second of the run, whatever the rate.
+ * Memory is about 8 KiB per second of the run and per member and phase, whatever the rate.
  */
 public final class LoadRecorder {
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -20,7 +24,10 @@ public final class LoadRecorder {
     private final long loadEndMicros;
     private final int warmupSecondCount;
     private final List<Outcomes> seconds = new ArrayList<>();
-    private final List<Outcomes> members;
+    /** By the first second of a phase, then by member index. */
+    private final NavigableMap<Integer, List<Outcomes>> phaseMembers = new TreeMap<>();
+
+    private final Outcomes reconnects = new Outcomes();
     private final Outcomes schedulingLag = new Outcomes();
     private final BitSet receiptMillis = new BitSet();
     private long[] finalizedCounts = new long[0];
@@ -28,11 +35,18 @@ public final class LoadRecorder {
     private long inFlightCount;
     private long measuredReceiptCount;
 
-    public LoadRecorder(int memberCount, Load load) {
+    public LoadRecorder(Scenario scenario) {
+        Load load = scenario.load();
         warmupMicros = toMicros(load.warmupSeconds());
         loadEndMicros = warmupMicros + toMicros(load.durationSeconds());
         warmupSecondCount = countWarmupSeconds(load);
-        members = Stream.generate(Outcomes::new).limit(memberCount).toList();
+        for (Phase phase : Phase.computePhases(scenario)) {
+            phaseMembers.put(
+                    phase.fromSecond(),
+                    Stream.generate(Outcomes::new)
+                            .limit(scenario.validatorCount())
+                            .toList());
+        }
     }
 
     /** The number of per-second records before the end of the warm-up; the first may be partial. */
@@ -49,7 +63,7 @@ public final class LoadRecorder {
         lastActivityMicros = Math.max(lastActivityMicros, scheduledMicros);
         getSecond(scheduledMicros).recordOffer();
         if (scheduledMicros >= warmupMicros) {
-            members.get(memberIndex).recordOffer();
+            getMember(memberIndex, scheduledMicros).recordOffer();
             schedulingLag.recordOffer();
             schedulingLag.recordLatency(nowMicros - scheduledMicros);
         }
@@ -60,7 +74,7 @@ public final class LoadRecorder {
         inFlightCount--;
         getSecond(scheduledMicros).recordRefusal();
         if (scheduledMicros >= warmupMicros) {
-            members.get(memberIndex).recordRefusal();
+            getMember(memberIndex, scheduledMicros).recordRefusal();
         }
     }
 
@@ -69,7 +83,7 @@ public final class LoadRecorder {
         lastActivityMicros = Math.max(lastActivityMicros, nowMicros);
         getSecond(scheduledMicros).recordLatency(nowMicros - scheduledMicros);
         if (scheduledMicros >= warmupMicros) {
-            members.get(memberIndex).recordLatency(nowMicros - scheduledMicros);
+            getMember(memberIndex, scheduledMicros).recordLatency(nowMicros - scheduledMicros);
         }
         receiptMillis.set((int) (nowMicros / 1000));
         if (nowMicros >= warmupMicros && nowMicros < loadEndMicros) {
@@ -80,6 +94,22 @@ public final class LoadRecorder {
             finalizedCounts = Arrays.copyOf(finalizedCounts, second + 1);
         }
         finalizedCounts[second]++;
+    }
+
+    synchronized void recordRestart() {
+        reconnects.recordOffer();
+    }
+
+    /** @param restartSeconds the fault time of the gateway's scheduled restart */
+    synchronized void recordReconnect(double restartSeconds, long nowMicros) {
+        reconnects.recordLatency(nowMicros - warmupMicros - toMicros(restartSeconds));
+    }
+
+    private Outcomes getMember(int memberIndex, long scheduledMicros) {
+        int second = computeSecondIndex(scheduledMicros) - warmupSecondCount;
+        return Objects.requireNonNull(phaseMembers.floorEntry(second))
+                .getValue()
+                .get(memberIndex);
     }
 
     private int computeSecondIndex(long timeMicros) {
@@ -119,7 +149,12 @@ public final class LoadRecorder {
                 seconds.stream().map(Outcomes::encode).toList(),
                 Arrays.stream(finalizedCounts).boxed().toList(),
                 measuredReceiptCount,
-                members.stream().map(Outcomes::encode).toList(),
+                phaseMembers.entrySet().stream()
+                        .map(phase -> new ShardMeasurements.PhaseMembers(
+                                phase.getKey(),
+                                phase.getValue().stream().map(Outcomes::encode).toList()))
+                        .toList(),
+                reconnects.encode(),
                 Bytes.wrap(receiptMillis.toByteArray()),
                 (int) ((inFlightCount > 0 ? nowMicros : lastActivityMicros) / 1000),
                 new ShardMeasurements.GeneratorHealth(

@@ -59,7 +59,7 @@ final class LoadShard {
         this.name = name;
         this.scenario = scenario;
         this.plan = plan;
-        recorder = new LoadRecorder(scenario.validatorCount(), scenario.load());
+        recorder = new LoadRecorder(scenario);
         warmupMicros = LoadRecorder.toMicros(scenario.load().warmupSeconds());
         loadEndMicros = warmupMicros + LoadRecorder.toMicros(scenario.load().durationSeconds());
         var environment = new GatewayApplication.Environment(

@@ -5,43 +5,69 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An independent, endless Poisson process per gateway. Each depends only on the seed, the gateway's index and its rate,
+ * An independent Poisson process per source and gateway. Each depends only on the seed, the gateway's index and its rate,
  * so every division of the gateways among threads and hosts gives the same load.
  */
 final class PoissonArrivals implements ArrivalSource {
+    /**
+     * The steady load or a burst. Times count from the start of the warm-up.
+     *
+     * @param gatewayRates instructions per second, by gateway index
+     */
+    record Source(
+            IntToDoubleFunction gatewayRates,
+            long fromMicros,
+            long untilMicros,
+            int minPayloadBytes,
+            int maxPayloadBytes) {}
+
     private static final class GatewayProcess {
+        private final Source source;
         private final int gatewayIndex;
         private final double meanIntervalMicros;
         private final SplittableRandom random;
         private double nextMicros;
 
-        GatewayProcess(long seed, int gatewayIndex, double ratePerSecond) {
+        GatewayProcess(Source source, int gatewayIndex, SplittableRandom random) {
+            this.source = source;
             this.gatewayIndex = gatewayIndex;
-            meanIntervalMicros = 1e6 / ratePerSecond;
-            random = SeededStreams.createArrivalStream(seed, gatewayIndex);
-            advanceTime();
+            this.random = random;
+            meanIntervalMicros = 1e6 / source.gatewayRates().applyAsDouble(gatewayIndex);
+            nextMicros = source.fromMicros();
         }
 
-        void advanceTime() {
-            nextMicros += random.nextExponential() * meanIntervalMicros;
+        Arrival createArrival() {
+            int payloadBytes = source.minPayloadBytes() == source.maxPayloadBytes()
+                    ? source.maxPayloadBytes()
+                    : random.nextInt(source.minPayloadBytes(), source.maxPayloadBytes() + 1);
+            return new Arrival((long) nextMicros, gatewayIndex, payloadBytes);
         }
     }
 
-    private final int payloadBytes;
     private final PriorityQueue<GatewayProcess> processes =
             new PriorityQueue<>(Comparator.comparingDouble(process -> process.nextMicros));
 
-    /** @param gatewayRates instructions per second, by gateway index */
-    PoissonArrivals(long seed, double[] gatewayRates, List<Integer> gatewayIndexes, int payloadBytes) {
-        this.payloadBytes = payloadBytes;
-        for (int gatewayIndex : gatewayIndexes) {
-            if (gatewayRates[gatewayIndex] > 0) {
-                processes.add(new GatewayProcess(seed, gatewayIndex, gatewayRates[gatewayIndex]));
+    PoissonArrivals(long seed, List<Source> sources, List<Integer> gatewayIndexes) {
+        for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
+            Source source = sources.get(sourceIndex);
+            for (int gatewayIndex : gatewayIndexes) {
+                if (source.gatewayRates().applyAsDouble(gatewayIndex) > 0) {
+                    scheduleArrival(new GatewayProcess(
+                            source, gatewayIndex, SeededStreams.createArrivalStream(seed, gatewayIndex, sourceIndex)));
+                }
             }
+        }
+    }
+
+    private void scheduleArrival(GatewayProcess process) {
+        process.nextMicros += process.random.nextExponential() * process.meanIntervalMicros;
+        if (process.nextMicros < process.source.untilMicros()) {
+            processes.add(process);
         }
     }
 
@@ -62,9 +88,8 @@ final class PoissonArrivals implements ArrivalSource {
         if (process == null) {
             return null;
         }
-        Arrival arrival = new Arrival((long) process.nextMicros, process.gatewayIndex, payloadBytes);
-        process.advanceTime();
-        processes.add(process);
+        Arrival arrival = process.createArrival();
+        scheduleArrival(process);
         return arrival;
     }
 }

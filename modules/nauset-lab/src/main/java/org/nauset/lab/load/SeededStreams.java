@@ -9,8 +9,9 @@ final class SeededStreams {
 
     private SeededStreams() {}
 
-    static SplittableRandom createArrivalStream(long seed, int gatewayIndex) {
-        return createStream(seed, gatewayIndex, ARRIVAL_STREAM);
+    /** @param sourceIndex 0 for the steady load, and from 1 for the bursts */
+    static SplittableRandom createArrivalStream(long seed, int gatewayIndex, int sourceIndex) {
+        return createStream(seed, gatewayIndex, ARRIVAL_STREAM - sourceIndex);
     }
 
     /** Returns the incompressible payload of a gateway's arrival; arrivalIndex counts refused arrivals too. */

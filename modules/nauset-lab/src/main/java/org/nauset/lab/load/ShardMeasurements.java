@@ -11,7 +11,8 @@ import org.nauset.protocol.encoding.Bytes;
  * @param seconds the instructions by the second in which they were scheduled; see {@link LoadRecorder#countWarmupSeconds}
  * @param finalizedCounts the number of receipts of instructions by the second in which they arrived
  * @param measuredReceiptCount the number of those that arrived between the ends of the warm-up and of the load
- * @param members the instructions scheduled after the warm-up, by member index
+ * @param phases the instructions scheduled after the warm-up
+ * @param reconnects the time from each scheduled restart of a gateway to its connection
  * @param receiptMillis a {@link BitSet} of the milliseconds in which a receipt arrived
  * @param activeUntilMillis the end of the drain if an instruction is unfinished, otherwise the last send or receipt
  */
@@ -21,12 +22,16 @@ public record ShardMeasurements(
         List<Outcomes.Encoded> seconds,
         List<Long> finalizedCounts,
         long measuredReceiptCount,
-        List<Outcomes.Encoded> members,
+        List<PhaseMembers> phases,
+        Outcomes.Encoded reconnects,
         Bytes receiptMillis,
         int activeUntilMillis,
         GeneratorHealth generator) {
 
     public static final ResultFiles<ShardMeasurements> FILES = new ResultFiles<>("load", ShardMeasurements.class);
+
+    /** The instructions of the phase that starts {@code fromSecond} after the warm-up, by member index. */
+    public record PhaseMembers(int fromSecond, List<Outcomes.Encoded> members) {}
 
     /**
      * Shows whether the generator itself was the bottleneck, after the warm-up.

@@ -23,12 +23,14 @@ public record Load(
         int payloadBytes,
         int maxEnvelopeInstructions,
         String traceFile,
-        List<Integer> gatewayCounts) {
+        List<Integer> gatewayCounts,
+        List<Burst> bursts) {
 
+    static final double MAX_RATE = 100_000_000;
     private static final double MAX_SECONDS = 30 * 86_400;
 
     public Load {
-        checkRange("rate", rate, traceFile.isEmpty() ? 0.001 : 0, 100_000_000);
+        checkRange("rate", rate, traceFile.isEmpty() ? 0.001 : 0, MAX_RATE);
         checkRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
         checkRange("duration_seconds", durationSeconds, 0.001, MAX_SECONDS);
         checkRange("drain_seconds", drainSeconds, 0, MAX_SECONDS);
@@ -38,6 +40,10 @@ public record Load(
                 "max_envelope_instructions", maxEnvelopeInstructions, 1, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
         gatewayCounts.forEach(count -> checkRange("gateway_counts", count, 0, Scenario.MAX_GATEWAY_COUNT));
         gatewayCounts = List.copyOf(gatewayCounts);
+        if (!traceFile.isEmpty() && !bursts.isEmpty()) {
+            throw new IllegalArgumentException("load has both trace_file and bursts; expected one of them");
+        }
+        bursts = List.copyOf(bursts);
     }
 
     /** Returns the fault time at which the drain ends at the latest. */

@@ -51,6 +51,10 @@ public record Scenario(
             checkIndexes("peers", fault.peers(), validatorCount);
             checkIndexes("gateways", fault.gateways(), gatewayCount);
         }
+        for (Burst burst : load.bursts()) {
+            checkRange("payload_bytes", burst.payloadBytes(), 0, parameters.maxPayloadBytes());
+            checkIndexes("gateways", burst.gateways(), gatewayCount);
+        }
         faults = List.copyOf(faults);
     }
 
@@ -105,6 +109,15 @@ public record Scenario(
                 .flatMapToDouble(fault -> DoubleStream.of(fault.atSeconds(), fault.untilSeconds()))
                 .filter(seconds -> seconds < load.getDrainEndSeconds())
                 .reduce(load.durationSeconds(), Math::max);
+    }
+
+    /** Returns whether the faults that outlast the drain list so few validators that every instruction must finish. */
+    public boolean keepsQuorum() {
+        long faultyCount = IntStream.range(0, validatorCount)
+                .filter(validatorIndex -> getValidatorFaults(validatorIndex).stream()
+                        .anyMatch(fault -> fault.isActiveAt(load.getDrainEndSeconds())))
+                .count();
+        return 3 * faultyCount < validatorCount;
     }
 
     /** Converts a Unix time to fault time, which is negative during warm-up. */

@@ -26,7 +26,7 @@ public final class ScenarioFile {
             """;
     private static final String LOAD_DEFAULTS = """
             {"rate": 0, "warmup_seconds": 0, "drain_seconds": 60, "zipf_exponent": 1.0, "payload_bytes": 300,
-             "max_envelope_instructions": 1, "trace_file": "", "gateway_counts": []}
+             "max_envelope_instructions": 1, "trace_file": "", "gateway_counts": [], "bursts": []}
             """;
     private static final String FAULT_DEFAULTS = """
             {"at_seconds": 0, "until_seconds": %s, "validators": [], "peers": [], "gateways": [],
@@ -68,6 +68,7 @@ public final class ScenarioFile {
         }
         if (root.path("load") instanceof ObjectNode load) {
             addDefaults(load, LOAD_DEFAULTS);
+            load.path("bursts").forEach(burst -> addBurstDefaults(burst, load));
             String traceFile = load.path("trace_file").textValue();
             if (traceFile != null && !traceFile.isEmpty()) {
                 load.put("trace_file", baseDirectory.resolve(traceFile).toString());
@@ -82,6 +83,14 @@ public final class ScenarioFile {
             throw new IllegalArgumentException("validator_count is missing or is not an integer");
         }
         return JsonDocuments.parseDocument(root.toString(), Scenario.class);
+    }
+
+    private static void addBurstDefaults(JsonNode burst, ObjectNode load) {
+        if (burst instanceof ObjectNode object) {
+            addDefaults(object, "{\"gateways\": []}");
+            object.putIfAbsent("payload_bytes", load.get("payload_bytes"));
+            object.putIfAbsent("min_payload_bytes", object.get("payload_bytes"));
+        }
     }
 
     /** A profile name together with a matrix is accepted only if they agree, as in the output of {@link #write}. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.lab.load.LoadRecorder;
@@ -56,6 +57,19 @@ class MergeCommandTest {
     }
 
     @Test
+    void computesWorstWindowAndMemberOfEachPhase() throws IOException {
+        // The late instructions are 1.5% of their member's, and 0.75% of their phase's.
+        writeShard(0, millis -> millis >= 9850 && millis < 10_000 ? 700L : 100L);
+        writeShard(1, millis -> millis >= 29_900 ? REFUSED : millis >= 10_000 && millis < 10_300 ? 900 : 100);
+
+        assertThat(mergeSummary().path("phases"))
+                .extracting(phase -> Stream.of("p99_ms", "worst_window_p99_ms", "worst_member_p99_ms", "refused_count")
+                        .map(name -> phase.path(name).asInt())
+                        .toList())
+                .containsExactly(List.of(100, 100, 700, 0), List.of(100, 900, 900, 10));
+    }
+
+    @Test
     void countsUnfinishedInstructionsAsInfinitelyLate() throws IOException {
         writeShard(0, _ -> 100L);
         writeShard(1, millis -> millis >= 29_600 ? UNFINISHED : 100);
@@ -75,7 +89,7 @@ class MergeCommandTest {
 
     /** @param latencyFunction from the scheduled milliseconds after the warm-up to the latency in milliseconds */
     private void writeShard(int memberIndex, LongFunction<Long> latencyFunction) {
-        LoadRecorder recorder = new LoadRecorder(SCENARIO.validatorCount(), SCENARIO.load());
+        LoadRecorder recorder = new LoadRecorder(SCENARIO);
         for (long millis = -WARMUP_MILLIS; millis < 30_000; millis += 10) {
             long scheduledMicros = (millis + WARMUP_MILLIS) * 1000;
             long latencyMillis = latencyFunction.apply(millis);

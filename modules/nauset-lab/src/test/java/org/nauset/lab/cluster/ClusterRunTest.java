@@ -64,11 +64,7 @@ class ClusterRunTest {
     void runsThePartsSeparatelyAndResumesACrashedHost() throws Exception {
         Path cluster = directory.resolve("cluster");
         Path results = directory.resolve("results");
-        Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1\n");
-        Path scenario = writeScenario("\"none\"", "");
-        int basePort = ValidatorAddresses.findFreeBasePort(4 * ValidatorAddresses.PORTS_PER_VALIDATOR);
-        startLab("prepare", scenario, "--hosts", hosts, "--output-dir", cluster, "--base-port", basePort)
-                .waitForSuccess();
+        Path scenario = prepareCluster();
         // Nine JVMs need about 22 s to start on two cores. The load must not begin before the validators are up.
         long startSeconds = System.currentTimeMillis() / 1000 + 40;
         List<LabProcess> parts = new ArrayList<>();
@@ -79,7 +75,9 @@ class ClusterRunTest {
                 "load", scenario, "--cluster-dir", cluster, "--results-dir", results, "--start-at", startSeconds));
 
         Thread.sleep(Math.max(0, (startSeconds + 2) * 1000 - System.currentTimeMillis()));
-        assertThat(waitUntil(() -> hasBecomeActive(results.resolve("validators/0/samples.csv")), LabProcess.TIMEOUT))
+        assertThat(waitUntil(
+                        () -> containsText(results.resolve("validators/0/samples.csv"), ",active,"),
+                        LabProcess.TIMEOUT))
                 .isTrue();
         parts.getFirst().close();
         parts.set(0, startHost(0, startSeconds));
@@ -90,7 +88,44 @@ class ClusterRunTest {
 
         assertEverythingFinalized(summary);
         assertThat(summary.path("catch_up_seconds").asDouble()).isPositive();
-        assertThat(directory.resolve("data")).isEmptyDirectory();
+        assertThat(directory.resolve("data")).isDirectoryNotContaining(Files::isDirectory);
+    }
+
+    @Test
+    void hostKeepsTheDataOfAnActiveRunUntilItEnds() throws Exception {
+        prepareCluster();
+        long startSeconds = System.currentTimeMillis() / 1000 + 600;
+        Path earlierData = Files.createDirectories(directory.resolve("data/validator-0-" + startSeconds));
+        try (HostLock _ = HostLock.acquireLock(directory.resolve("data/validator-0.lock"), startSeconds)) {
+            LabProcess duplicateHost = startHost(0, startSeconds);
+            LabProcess laterHost = startHost(0, startSeconds + 1);
+
+            assertThat(duplicateHost.process().waitFor(LabProcess.TIMEOUT)).isTrue();
+            assertThat(duplicateHost.logFile()).content().contains("already runs --start-at=" + startSeconds);
+            assertThat(waitUntil(() -> containsText(laterHost.logFile(), "waiting for the run"), LabProcess.TIMEOUT))
+                    .isTrue();
+            assertThat(earlierData).exists();
+        }
+        assertThat(waitUntil(() -> !Files.exists(earlierData), LabProcess.TIMEOUT))
+                .isTrue();
+    }
+
+    /** Returns the scenario file. */
+    private Path prepareCluster() throws IOException, InterruptedException {
+        Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1\n");
+        Path scenario = writeScenario("\"none\"", "");
+        int basePort = ValidatorAddresses.findFreeBasePort(4 * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        startLab(
+                        "prepare",
+                        scenario,
+                        "--hosts",
+                        hosts,
+                        "--output-dir",
+                        directory.resolve("cluster"),
+                        "--base-port",
+                        basePort)
+                .waitForSuccess();
+        return scenario;
     }
 
     private LabProcess startHost(int validatorIndex, long startSeconds) throws IOException {
@@ -117,9 +152,9 @@ class ClusterRunTest {
                 """.formatted(network, faults));
     }
 
-    private static boolean hasBecomeActive(Path samplesFile) {
+    private static boolean containsText(Path file, String expectedText) {
         try {
-            return Files.readString(samplesFile).contains(",active,");
+            return Files.readString(file).contains(expectedText);
         } catch (IOException e) {
             return false;
         }

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.lab.scenario.Scenario;
+import org.nauset.lab.scenario.ScenarioFile;
 
 class ArrivalSourceTest {
     private static final List<Integer> GATEWAYS =
@@ -61,6 +63,25 @@ class ArrivalSourceTest {
     }
 
     @Test
+    void addsBurstWithoutChangingTheSteadyLoad() {
+        List<Arrival> arrivals = generateArrivals("""
+                [{"at_seconds": 1, "until_seconds": 3, "rate": 5000, "gateways": [7, 8],
+                  "min_payload_bytes": 32767, "payload_bytes": 32768}]""", GATEWAYS);
+        List<Arrival> burst = arrivals.stream()
+                .filter(arrival -> arrival.payloadBytes() != 300)
+                .toList();
+        assertThat(burst.size()).isCloseTo(10_000, withinPercentage(3));
+        assertThat(burst)
+                .allMatch(arrival -> arrival.offsetMicros() >= 3_000_000 && arrival.offsetMicros() < 5_000_000);
+        assertThat(burst.stream().map(Arrival::gatewayIndex).distinct()).containsOnly(7, 8);
+        assertThat(burst.stream().map(Arrival::payloadBytes).distinct()).containsOnly(32_767, 32_768);
+        assertThat(arrivals.stream()
+                        .filter(arrival -> arrival.payloadBytes() == 300)
+                        .toList())
+                .isEqualTo(generateArrivals(GATEWAYS));
+    }
+
+    @Test
     void createsReproducibleIncompressiblePayloads() throws IOException {
         assertThat(SeededStreams.createPayload(1, 2, 3, 300))
                 .isEqualTo(SeededStreams.createPayload(1, 2, 3, 300))
@@ -101,7 +122,15 @@ class ArrivalSourceTest {
 
     /** Returns the arrivals of the first 10 s. */
     private static List<Arrival> generateArrivals(List<Integer> gatewayIndexes) {
-        return Stream.generate(new PoissonArrivals(1, RATES, gatewayIndexes, 300)::readArrival)
+        return generateArrivals("[]", gatewayIndexes);
+    }
+
+    private static List<Arrival> generateArrivals(String burstsJson, List<Integer> gatewayIndexes) {
+        Scenario scenario = ScenarioFile.parse("""
+                {"validator_count": 4, "gateway_count": 100,
+                 "load": {"rate": 10000, "warmup_seconds": 2, "duration_seconds": 8, "bursts": %s}}
+                """.formatted(burstsJson), Path.of(""));
+        return Stream.generate(new LoadPlan(scenario).openArrivals(gatewayIndexes)::readArrival)
                 .takeWhile(arrival -> arrival.offsetMicros() < 10_000_000)
                 .toList();
     }

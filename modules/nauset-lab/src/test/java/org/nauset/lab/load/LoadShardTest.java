@@ -78,7 +78,9 @@ class LoadShardTest {
                  "load": {"rate": 100, "warmup_seconds": 1, "duration_seconds": 3},
                  "faults": [{"action": "gateway_restart", "at_seconds": 0.5},
                             {"action": "gateway_restart", "at_seconds": 1, "until_seconds": 2, "gateways": [1]}]}
-                """);
+                """, 0);
+        assertThat(summary.path("reconnect_count").asInt()).isEqualTo(GATEWAY_COUNT + 1);
+        assertThat(summary.path("reconnect_p50_ms").asInt()).isPositive();
         assertThat(summary.path("unfinished_count").asInt()).isZero();
         assertThat(summary.path("finalized_count").asInt()).isPositive();
         assertThat(summary.path("member_refused_counts").path(1).asInt()).isPositive();
@@ -89,7 +91,7 @@ class LoadShardTest {
         JsonNode summary = runScenario("""
                 {"validator_count": 4, "gateway_count": 8,
                  "load": {"rate": 200, "duration_seconds": 3, "drain_seconds": 0}}
-                """);
+                """, MergeCommand.UNFINISHED_EXIT_CODE);
         assertThat(summary.path("unfinished_count").asInt()).isPositive();
         assertThat(summary.path("max_ms").isNull()).isTrue();
         assertThat(summary.path("order_length").asInt())
@@ -97,7 +99,7 @@ class LoadShardTest {
     }
 
     /** Asserts that the history check passes, and returns the summary. */
-    private JsonNode runScenario(String json) throws Exception {
+    private JsonNode runScenario(String json, int expectedExitCode) throws Exception {
         Scenario scenario = ScenarioFile.parse(json, directory);
         Path resultsDirectory = directory.resolve("results");
         LoadPlan plan = new LoadPlan(scenario);
@@ -122,7 +124,7 @@ class LoadShardTest {
             readers.get(i).writeResults(resultsDirectory, TIMEOUT);
             new ValidatorReport(i, true, 0, 0, List.of(), List.of(), List.of()).write(resultsDirectory);
         }
-        assertThat(MergeCommand.mergeResults(scenario, resultsDirectory)).isZero();
+        assertThat(MergeCommand.mergeResults(scenario, resultsDirectory)).isEqualTo(expectedExitCode);
         return JsonDocuments.parseDocument(Files.readString(resultsDirectory.resolve("summary.json")), JsonNode.class);
     }
 

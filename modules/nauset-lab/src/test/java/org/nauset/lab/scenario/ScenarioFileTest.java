@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +18,8 @@ class ScenarioFileTest {
     private static final String JSON = """
             {"seed": 1, "validator_count": 4, "gateway_count": 6,
              "network": {"profile": "atlantic", "jitter_ms": 4, "loss_percent": 0},
-             "load": {"rate": 100, "warmup_seconds": 20, "duration_seconds": 40, "gateway_counts": [3, 0, 2, 1]},
+             "load": {"rate": 100, "warmup_seconds": 20, "duration_seconds": 40, "gateway_counts": [3, 0, 2, 1],
+                      "bursts": [{"at_seconds": 2, "until_seconds": 3, "rate": 9, "payload_bytes": 32768}]},
              "parameters": {"gc_depth": 20}, "validator_settings": {"round_interval_millis": 20},
              "faults": [{"at_seconds": 10, "until_seconds": 25, "action": "kill", "validators": [0]},
                         {"at_seconds": 1, "action": "split_votes", "validators": [1]}]}
@@ -36,6 +38,16 @@ class ScenarioFileTest {
         assertThat(scenario.faults().get(1).hasEnd()).isFalse();
         assertThat(scenario.isHonest(0)).isTrue();
         assertThat(scenario.isHonest(1)).isFalse();
+        assertThat(scenario.load().bursts()).containsExactly(new Burst(2, 3, 9, 32_768, 32_768, List.of()));
+        assertThat(Phase.computePhases(scenario)).extracting(Phase::fromSecond).containsExactly(0, 1, 2, 3, 10, 25);
+    }
+
+    @Test
+    void losesQuorumOnlyThroughFaultsThatOutlastTheDrain() {
+        assertThat(ScenarioFile.parse(JSON, Path.of("/")).keepsQuorum()).isTrue();
+        assertThat(ScenarioFile.parse(JSON.replace("\"until_seconds\": 25,", ""), Path.of("/"))
+                        .keepsQuorum())
+                .isFalse();
     }
 
     @Test
@@ -65,6 +77,7 @@ class ScenarioFileTest {
             [0]                 | [4]                 | validators=4; expected 0 to 3
             "until_seconds": 25 | "until_seconds": 5  | until_seconds=5; expected 10 to
             [3, 0, 2, 1]        | [3, 0, 2, 2]        | gateway_counts has sum=7
+            32768               | 32769               | payload_bytes=32769; expected 0 to 32768
             "rate": 100         | "rate": 0           | rate=0
             """)
     void namesInvalidField(String original, String replacement, String expectedMessage) {

@@ -29,25 +29,25 @@ class TimedRunTest {
     @Test
     void parentChoiceCostsNothingWithExactlyAQuorum() {
         assertThat(measureLatency(1, "--crashed 4"))
-                .containsEntry("unfinished_count", 0L)
                 .isEqualTo(measureLatency(1, "--crashed 4 --avoid-late-parents true"));
     }
 
     @Test
     void withholdingCausesNoCatchUp() {
-        assertThat(measureLatency(1, "--lie WITHHOLD"))
-                .containsEntry("unfinished_count", 0L)
-                .containsEntry("block_requests", 0L);
+        assertThat(measureLatency(1, "--lie WITHHOLD")).containsEntry("block_requests", 0L);
     }
 
+    /** Asserts that every instruction finishes, because the percentiles omit the others. */
     private static Map<String, Long> measureLatency(long seed, String options) {
         TimedRun run = CommandLine.populateCommand(
                 new TimedRun(), ("--profile global --seconds 15 " + options).split(" ", -1));
         StringWriter output = new StringWriter();
         run.measureLatency(seed, 13, new PrintWriter(output));
-        return Pattern.compile("\"(\\w+)\":(\\d+)")
+        Map<String, Long> summary = Pattern.compile("\"(\\w+)\":(\\d+)")
                 .matcher(output.toString())
                 .results()
                 .collect(Collectors.toMap(match -> match.group(1), match -> Long.parseLong(match.group(2))));
+        assertThat(summary).as("seed=%d options=%s", seed, options).containsEntry("unfinished_count", 0L);
+        return summary;
     }
 }

@@ -348,7 +348,7 @@ public final class ConsensusCore {
         public void handleCertifiedHeight(long height) {
             graph.advanceFloor(height);
             long floor = graph.getFloor();
-            ports.store().setFloor(floor);
+            ports.store().setFloor(floor, peerHeights.getReplicatedHeight());
             state.getHistory().pruneBelow(floor);
             orderer.pruneBelow(floor);
             beacon.pruneDecided(chain.getDecidedHeight());

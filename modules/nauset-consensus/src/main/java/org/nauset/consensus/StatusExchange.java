@@ -88,6 +88,7 @@ final class StatusExchange {
                         peer,
                         new PeerStatus(
                                 chain.getCertifiedHeight(),
+                                chain.getDurableSnapshotHeight(),
                                 firstRetainedHeight,
                                 graph.getNewestRound(peer),
                                 forks.copyForkers()));

@@ -194,10 +194,10 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     }
 
     @Override
-    public void setFloor(long floorRound) {
+    public void setFloor(long floorRound, long replicatedHeight) {
         long snapshotHeight = durableSnapshotHeight;
-        RetainedRange retained =
-                catalog.planRetention(state.retained(), settings.retentionBytes(), floorRound, snapshotHeight);
+        RetainedRange retained = catalog.planRetention(
+                state.retained(), settings.retentionBytes(), floorRound, Math.min(snapshotHeight, replicatedHeight));
         if (!retained.equals(state.retained())) {
             appendState(
                     state.withRetained(retained).withRequiredHeight(Math.max(state.requiredHeight(), snapshotHeight)));

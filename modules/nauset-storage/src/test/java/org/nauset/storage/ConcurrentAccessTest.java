@@ -42,7 +42,7 @@ class ConcurrentAccessTest {
                     appendedHeight.set(height);
                     if (height % 10 == 0) {
                         store.saveSnapshot(ledger.getRound(height).snapshot());
-                        store.setFloor(height - 20);
+                        store.setFloor(height - 20, height);
                         threaded.syncStore();
                     }
                 }

@@ -82,11 +82,29 @@ class RetentionTest {
             fixture.syncStore();
             fixture.getStore().saveSnapshot(fixture.ledger.getRound(120).snapshot());
 
-            fixture.getStore().setFloor(1000);
+            fixture.getStore().setFloor(1000, 120);
             fixture.syncStore();
 
             assertThat(fixture.getArchive().getFirstRetainedHeight()).isBetween(30L, 51L);
             fixture.assertStored(51, 120);
+        }
+    }
+
+    @Test
+    void keepsBlocksAboveTheReplicatedHeight() {
+        try (TestStore fixture = new TestStore(createDisk("data"), TestStore.SETTINGS.withRetention(1, null))) {
+            for (long height = 1; height <= 120; height++) {
+                fixture.ledger.appendRounds(fixture.getStore(), height, height);
+                fixture.syncStore();
+            }
+            fixture.getStore().saveSnapshot(fixture.ledger.getRound(120).snapshot());
+            fixture.syncStore();
+
+            fixture.getStore().setFloor(1000, 60);
+            fixture.syncStore();
+
+            assertThat(fixture.getArchive().getFirstRetainedHeight()).isBetween(2L, 61L);
+            fixture.assertStored(61, 120);
         }
     }
 

@@ -57,7 +57,7 @@ public final class TestStore implements AutoCloseable {
             if (height % 50 == 0) {
                 store.saveSnapshot(ledger.getRound(height).snapshot());
             }
-            store.setFloor(height + 1 - TestLedger.GENESIS.parameters().gcDepth());
+            store.setFloor(height + 1 - TestLedger.GENESIS.parameters().gcDepth(), height);
             syncStore();
         }
     }

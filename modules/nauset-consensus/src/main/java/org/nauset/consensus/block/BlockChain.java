@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.CheckpointShare;
@@ -50,6 +51,7 @@ public final class BlockChain {
     private Tip builtTip;
     private Tip certifiedTip;
     private long certifiedMillis;
+    private long durableSnapshotHeight;
 
     private record Tip(long height, Digest headerDigest, long nextPosition) {
         Tip(BlockHeader header) {
@@ -81,12 +83,13 @@ public final class BlockChain {
         BlockArchive archive = ports.store().getArchive();
         Snapshot snapshot = archive.readNewestSnapshot();
         if (snapshot != null) {
+            durableSnapshotHeight = snapshot.getHeight();
             restoreSnapshot(snapshot);
         }
         for (CertifiedBlock block = archive.readBlock(getCertifiedHeight() + 1);
                 block != null;
                 block = archive.readBlock(getCertifiedHeight() + 1)) {
-            applyToState(block);
+            applyToState(block).ifPresent(this::saveSnapshot);
             setCertifiedTip(block.getHeader());
         }
     }
@@ -140,8 +143,9 @@ public final class BlockChain {
      */
     public boolean offerFetchedBlock(CertifiedBlock block) {
         if (block.getHeight() > getDecidedHeight()) {
-            applyToState(block);
+            Optional<Snapshot> snapshot = applyToState(block);
             ports.store().appendFetchedBlock(block);
+            snapshot.ifPresent(this::saveSnapshot);
             block.batch().forEach(unit -> listener.handleExecutedUnit(unit.reference()));
             publishBlock(block, Map.of());
             return true;
@@ -166,13 +170,13 @@ public final class BlockChain {
         if (built != null) {
             // The state is already there. Only the checkpoints below are missing, and retention may have removed them.
             checkOwnHeader(built, snapshot.checkpoint().header());
-            ports.store().saveSnapshot(snapshot);
+            saveSnapshot(snapshot);
             setCertifiedTip(built.header);
             return;
         }
         executor.discardDrafts();
         hashingDrafts.clear();
-        ports.store().saveSnapshot(snapshot);
+        saveSnapshot(snapshot);
         restoreSnapshot(snapshot);
     }
 
@@ -192,6 +196,11 @@ public final class BlockChain {
 
     public long getCertifiedHeight() {
         return certifiedTip.height();
+    }
+
+    /** The highest snapshot height that this validator reaches from its own disk after a power loss. */
+    public long getDurableSnapshotHeight() {
+        return durableSnapshotHeight;
     }
 
     /** The position after the last certified entry. */
@@ -224,7 +233,7 @@ public final class BlockChain {
         CertifiedBlock block = built.draft.createBlock(checkpoint);
         ports.store().appendBuiltBlock(block, built.draft.sources);
         if (checkpoint.header().hasSnapshot()) {
-            ports.store().saveSnapshot(new Snapshot(checkpoint, built.draft.snapshotState));
+            saveSnapshot(new Snapshot(checkpoint, built.draft.snapshotState));
         }
         publishBlock(block, built.draft.ownOutcomes);
     }
@@ -235,7 +244,8 @@ public final class BlockChain {
         setCertifiedTip(block.getHeader());
     }
 
-    private void applyToState(CertifiedBlock block) {
+    /** Returns the snapshot that the block certifies, if any. */
+    private Optional<Snapshot> applyToState(CertifiedBlock block) {
         if (!block.getHeader().previousDigest().equals(certifiedTip.headerDigest())) {
             throw new IllegalStateException(
                     "certified header=" + block.getHeader() + " does not follow " + certifiedTip);
@@ -244,8 +254,17 @@ public final class BlockChain {
         if (block.getHeader().hasSnapshot()) {
             Snapshot snapshot = new Snapshot(block.checkpoint(), state.encodeSnapshot());
             snapshot.verifyState();
-            ports.store().saveSnapshot(snapshot);
+            return Optional.of(snapshot);
         }
+        return Optional.empty();
+    }
+
+    /** The block at the snapshot's height must be appended first, unless it is skipped. */
+    private void saveSnapshot(Snapshot snapshot) {
+        long height = snapshot.getHeight();
+        ports.store().saveSnapshot(snapshot);
+        // The store syncs the log for every snapshot, so this adds no fsync.
+        ports.store().requestSync(() -> durableSnapshotHeight = height);
     }
 
     private void restoreSnapshot(Snapshot snapshot) {

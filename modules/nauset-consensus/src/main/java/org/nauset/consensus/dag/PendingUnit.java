@@ -17,6 +17,8 @@ public final class PendingUnit {
     final VerifiedUnit unit;
     final int sourcePeer;
     final long receivedMillis;
+    /** When the unit arrived or the quorum round last advanced towards it. */
+    long progressMillis;
 
     /** Empty until a list matches the control hash. */
     List<Digest> strongParentDigests = List.of();
@@ -28,6 +30,7 @@ public final class PendingUnit {
         this.unit = unit;
         this.sourcePeer = sourcePeer;
         this.receivedMillis = receivedMillis;
+        progressMillis = receivedMillis;
     }
 
     public UnitReference getReference() {

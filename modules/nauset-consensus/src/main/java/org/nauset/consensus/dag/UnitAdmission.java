@@ -14,7 +14,11 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** Logs each valid unit and adds it to the DAG once its parents are satisfied, and detects forks on the way. */
 public final class UnitAdmission {
-    /** A pending unit this old is dropped; it is fetched again if anything still needs it. */
+    /**
+     * A pending unit is dropped this long after it arrived or the quorum round last advanced towards it, and is fetched
+     * again if anything still needs it. Counting from arrival alone would drop the broadcasts that a lagging validator
+     * receives while it fetches older rounds, so it would have to fetch every round and never catch up.
+     */
     private static final long PENDING_TIMEOUT_MILLIS = 10_000;
     /** While the disk is this far behind, received units are dropped. It is over a second of the highest load. */
     private static final long MAX_STORE_BACKLOG_BYTES = 128L << 20;
@@ -36,6 +40,7 @@ public final class UnitAdmission {
     private final CorePorts ports;
     private final Listener listener;
     private final Deque<PendingUnit> retryQueue = new ArrayDeque<>();
+    private long retriedQuorumRound;
 
     public UnitAdmission(
             ProtocolParameters parameters,
@@ -114,12 +119,18 @@ public final class UnitAdmission {
         }
     }
 
-    /** Drops the pending units that are no longer wanted and retries the others, after blocks or muting. */
+    /** Drops the pending units that are no longer needed and retries the others, after blocks or muting. */
     public void retryPendingUnits() {
-        long expiryMillis = ports.clock().getMonotonicMillis() - PENDING_TIMEOUT_MILLIS;
+        long nowMillis = ports.clock().getMonotonicMillis();
+        long expiryMillis = nowMillis - PENDING_TIMEOUT_MILLIS;
+        boolean hasAdvanced = graph.getQuorumRound() > retriedQuorumRound;
+        retriedQuorumRound = graph.getQuorumRound();
         for (PendingUnit pending : pendingUnits.listUnits()) {
             UnitReference reference = pending.getReference();
-            if (pending.receivedMillis < expiryMillis
+            if (hasAdvanced && reference.round() > retriedQuorumRound) {
+                pending.progressMillis = nowMillis;
+            }
+            if (pending.progressMillis < expiryMillis
                     || graph.isSatisfied(reference)
                     || !listener.isAdmissible(reference)) {
                 pendingUnits.removeUnit(pending);

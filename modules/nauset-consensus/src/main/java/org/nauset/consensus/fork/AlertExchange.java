@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -28,16 +30,23 @@ import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * Certifies which units of a forker each validator had admitted. A validator signs one alert per sender and forker, so
- * at most n variants of a unit are ever admissible. Alerts are signed with the checkpoint shares: a certificate is one
+ * Certifies which units of a forker each validator had admitted. A validator signs few alerts per sender and forker,
+ * which bounds the admissible variants of a unit. Alerts are signed with the checkpoint shares: a certificate is one
  * signature, and it travels only with the units that it lists.
  */
 public final class AlertExchange {
+    /**
+     * Per sender and forker. A sender that has lost its disk may admit further units of the forker before it receives the
+     * proof again, and then needs another alert. More than half of the honest validators sign each certificate, so a lying
+     * sender obtains fewer than twice this many.
+     */
+    private static final int MAX_SIGNED_ALERTS = 3;
+
     private static final String OWN_ALERT_PREFIX = "alert/";
     private static final String CHOICE_PREFIX = "alert-choice/";
     private static final String CERTIFICATE_PREFIX = "alert-certificate/";
 
-    private record OwnAlert(Alert alert, ShareCombiner.Collector collector) {}
+    private record OwnAlert(Alert alert, Digest digest, ShareCombiner.Collector collector) {}
 
     private final ClusterContext cluster;
     private final int ownIndex;
@@ -51,7 +60,7 @@ public final class AlertExchange {
     // The next four are keyed by formatKey.
     private final Set<String> signingKeys = new HashSet<>();
 
-    private final Map<String, Digest> choices = new HashMap<>();
+    private final NavigableSet<String> choices = new TreeSet<>();
     private final Map<String, Bytes> durableShares = new HashMap<>();
     private final Map<String, AlertCertificate> certificates = new TreeMap<>();
     private final NavigableMap<UnitReference, AlertCertificate> certificatesByUnit = new TreeMap<>();
@@ -77,7 +86,7 @@ public final class AlertExchange {
     public void loadRecords(Map<String, Bytes> safetyRecords) {
         new TreeMap<>(safetyRecords).forEach((key, value) -> {
             if (key.startsWith(CHOICE_PREFIX)) {
-                choices.put(key.substring(CHOICE_PREFIX.length()), Digest.decode(value));
+                choices.add(key.substring(CHOICE_PREFIX.length()));
             } else if (key.startsWith(CERTIFICATE_PREFIX) && !value.isEmpty()) {
                 indexCertificate((AlertCertificate) PeerMessage.decode(value));
             } else if (key.startsWith(OWN_ALERT_PREFIX) && !value.isEmpty()) {
@@ -104,7 +113,7 @@ public final class AlertExchange {
         Alert alert = new Alert(ownIndex, forker, units);
         ports.store().putSafetyRecord(OWN_ALERT_PREFIX + forker, alert.encode());
         forks.addProof(proof);
-        // Peers sign only the first alert that they see. A restart without the proof would produce another.
+        // Peers sign only MAX_SIGNED_ALERTS alerts. A restart without the proof would produce another.
         ports.store().requestSync(() -> {
             collectShares(alert);
             ports.network().broadcast(alert);
@@ -134,19 +143,19 @@ public final class AlertExchange {
         }
         String key = formatKey(alert);
         Digest digest = alert.computeDigest();
-        Digest choice = choices.putIfAbsent(key, digest);
-        if (choice == null) {
+        if (!choices.contains(key)) {
+            String prefix = formatKeyPrefix(alert);
+            if (choices.subSet(prefix, prefix + Character.MAX_VALUE).size() >= MAX_SIGNED_ALERTS) {
+                return;
+            }
+            choices.add(key);
             ports.store().putSafetyRecord(CHOICE_PREFIX + key, digest.toBytes());
-        } else if (!choice.equals(digest)) {
-            return;
         }
         Bytes share = durableShares.get(key);
         if (share != null) {
-            ports.network().send(peer, new AlertShare(alert.forker(), share));
-            return;
-        }
-        // Sending the share before the choice is durable would permit a second choice after a restart.
-        if (signingKeys.add(key)) {
+            ports.network().send(peer, new AlertShare(alert.forker(), digest, share));
+        } else if (signingKeys.add(key)) {
+            // Sending the share before the choice is durable would permit a further choice after a restart.
             ports.store().requestSync(() -> sendShare(alert));
         }
     }
@@ -156,18 +165,18 @@ public final class AlertExchange {
         ports.tasks().runTask(TaskRunner.Priority.VERIFICATION, () -> signAlert(alert), share -> {
             signingKeys.remove(formatKey(alert));
             durableShares.put(formatKey(alert), share);
-            ports.network().send(alert.sender(), new AlertShare(alert.forker(), share));
+            ports.network().send(alert.sender(), new AlertShare(alert.forker(), alert.computeDigest(), share));
         });
     }
 
     public void handleShare(int peer, AlertShare share) {
         OwnAlert own = ownAlerts.get(share.forker());
-        if (own != null) {
+        if (own != null && own.digest().equals(share.alertDigest())) {
             own.collector().addShare(peer, share.share());
         }
     }
 
-    /** Verifies on the consensus thread, since the listed unit is the next message. It happens at most once per sender and forker, and only if the certificate lists a further unit. */
+    /** Verifies on the consensus thread, since the listed unit is the next message, but only if it certifies a new unit. */
     public void handleCertificate(int peer, AlertCertificate certificate) {
         Alert alert = certificate.alert();
         if (!forks.isMuted(alert.forker())
@@ -217,7 +226,7 @@ public final class AlertExchange {
                     ownAlerts.remove(alert.forker());
                     ports.store().putSafetyRecord(OWN_ALERT_PREFIX + alert.forker(), Bytes.EMPTY);
                 });
-        ownAlerts.put(alert.forker(), new OwnAlert(alert, collector));
+        ownAlerts.put(alert.forker(), new OwnAlert(alert, alert.computeDigest(), collector));
         collector.addShare(ownIndex, signAlert(alert));
     }
 
@@ -236,6 +245,10 @@ public final class AlertExchange {
     }
 
     private static String formatKey(Alert alert) {
-        return alert.sender() + "/" + alert.forker();
+        return formatKeyPrefix(alert) + alert.computeDigest();
+    }
+
+    private static String formatKeyPrefix(Alert alert) {
+        return alert.sender() + "/" + alert.forker() + "/";
     }
 }

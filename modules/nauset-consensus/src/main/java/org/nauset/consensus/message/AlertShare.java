@@ -4,14 +4,17 @@ import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 
 /**
- * The sender's threshold share over the recipient's alert about forker.
+ * The sender's threshold share over the recipient's alert about forker. The digest tells it from a share over an alert
+ * that the recipient has lost with its disk.
  */
-public record AlertShare(int forker, Bytes share) implements PeerMessage {
+public record AlertShare(int forker, Digest alertDigest, Bytes share) implements PeerMessage {
 
     static AlertShare read(ByteReader reader) {
-        return new AlertShare(reader.readUnsignedShort(), reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));
+        return new AlertShare(
+                reader.readUnsignedShort(), reader.readDigest(), reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));
     }
 
     @Override
@@ -22,6 +25,7 @@ public record AlertShare(int forker, Bytes share) implements PeerMessage {
     @Override
     public void writeBody(ByteWriter writer) {
         writer.writeUnsignedShort(forker);
+        writer.writeDigest(alertDigest);
         writer.writeFixedBytes(share);
     }
 }

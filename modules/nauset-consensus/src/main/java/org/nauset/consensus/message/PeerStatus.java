@@ -8,14 +8,17 @@ import org.nauset.protocol.genesis.Genesis;
 /**
  * What the sender holds, so that the recipient repeats what was lost. Heights are unproven hints.
  *
+ * @param snapshotHeight the height of the sender's newest snapshot that survives a power loss
  * @param recipientRound the highest round of the recipient's units that the sender has admitted or ordered
  */
-public record PeerStatus(long certifiedHeight, long firstRetainedHeight, long recipientRound, BitSet knownForkers)
+public record PeerStatus(
+        long certifiedHeight, long snapshotHeight, long firstRetainedHeight, long recipientRound, BitSet knownForkers)
         implements PeerMessage {
 
     static PeerStatus read(ByteReader reader) {
         return new PeerStatus(
                 reader.readCounter("certifiedHeight"),
+                reader.readCounter("snapshotHeight"),
                 reader.readCounter("firstRetainedHeight"),
                 reader.readCounter("recipientRound"),
                 reader.readBitSet("knownForkers", Genesis.MAX_VALIDATOR_COUNT));
@@ -29,6 +32,7 @@ public record PeerStatus(long certifiedHeight, long firstRetainedHeight, long re
     @Override
     public void writeBody(ByteWriter writer) {
         writer.writeLong(certifiedHeight);
+        writer.writeLong(snapshotHeight);
         writer.writeLong(firstRetainedHeight);
         writer.writeLong(recipientRound);
         writer.writeBitSet(knownForkers);

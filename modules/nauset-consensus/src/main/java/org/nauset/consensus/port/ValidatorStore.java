@@ -51,8 +51,11 @@ public interface ValidatorStore {
     /** Saves a snapshot above all saved before. Its own block may be missing. */
     void saveSnapshot(Snapshot snapshot);
 
-    /** Retention keeps every unit with round >= floorRound, and every block above the newest durable snapshot. */
-    void setFloor(long floorRound);
+    /**
+     * Retention keeps every unit with round >= floorRound, and every block above replicatedHeight or above the newest
+     * durable snapshot.
+     */
+    void setFloor(long floorRound, long replicatedHeight);
 
     /** Runs onDurable on the consensus thread, never within this call, when all earlier writes are durable. */
     void requestSync(Runnable onDurable);

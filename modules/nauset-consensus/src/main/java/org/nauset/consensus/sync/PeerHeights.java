@@ -2,11 +2,13 @@ package org.nauset.consensus.sync;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.protocol.genesis.Genesis;
 
-/** The heights that peers claim in their statuses. Claims choose whom to ask; only checkpoints prove anything. */
+/** The heights that peers claim in their statuses. Claims choose what to request and to keep; only checkpoints prove content. */
 public final class PeerHeights {
     /** Several status intervals. */
     private static final long CLAIM_TIMEOUT_MILLIS = 3000;
@@ -17,6 +19,8 @@ public final class PeerHeights {
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private long clusterHeight;
     private long highestHeight;
+    private long confirmedHeight;
+    private long replicatedHeight;
 
     public PeerHeights(CoreContext context) {
         this.context = context;
@@ -30,13 +34,29 @@ public final class PeerHeights {
     void refreshHeights() {
         long expiryMillis = context.getNowMillis() - CLAIM_TIMEOUT_MILLIS;
         claims.values().removeIf(claim -> claim.receivedMillis() < expiryMillis);
-        long[] heights = claims.values().stream()
-                .mapToLong(claim -> claim.status().certifiedHeight())
-                .sorted()
-                .toArray();
-        int honestIndex = heights.length - 1 - context.cluster().getGenesis().getFaultBound();
-        clusterHeight = honestIndex < 0 ? 0 : heights[honestIndex];
-        highestHeight = heights.length == 0 ? 0 : heights[heights.length - 1];
+        Genesis genesis = context.cluster().getGenesis();
+        long[] heights = sortClaims(PeerStatus::certifiedHeight);
+        highestHeight = getHeightByRank(heights, 1);
+        clusterHeight = getHeightByRank(heights, genesis.getFaultBound() + 1);
+        long[] snapshotHeights = sortClaims(PeerStatus::snapshotHeight);
+        confirmedHeight = getHeightByRank(snapshotHeights, genesis.getFaultBound() + 1);
+        replicatedHeight = getHeightByRank(snapshotHeights, genesis.getQuorumSize() - 1);
+    }
+
+    /**
+     * The snapshot height that f + 1 peers claim. Only blocks up to it may be skipped: then the first honest validator to
+     * skip a block has an honest peer that stores it durably.
+     */
+    long getConfirmedHeight() {
+        return confirmedHeight;
+    }
+
+    /**
+     * The snapshot height that q - 1 peers claim. Retention may remove only blocks up to it: with this validator, f + 1
+     * honest ones can then confirm a snapshot to any peer that lacks those blocks.
+     */
+    public long getReplicatedHeight() {
+        return replicatedHeight;
     }
 
     /** The (f + 1)-th highest claim, which a live honest peer has reached. */
@@ -52,5 +72,18 @@ public final class PeerHeights {
     PeerStatus findStatus(int peer) {
         Claim claim = claims.get(peer);
         return claim == null ? null : claim.status();
+    }
+
+    private long[] sortClaims(ToLongFunction<PeerStatus> heightGetter) {
+        return claims.values().stream()
+                .map(Claim::status)
+                .mapToLong(heightGetter)
+                .sorted()
+                .toArray();
+    }
+
+    /** Rank 1 is the highest. Returns 0 if there are fewer heights. */
+    private static long getHeightByRank(long[] sortedHeights, int rank) {
+        return rank > sortedHeights.length ? 0 : sortedHeights[sortedHeights.length - rank];
     }
 }

@@ -72,7 +72,7 @@ final class SnapshotDownload {
     }
 
     /**
-     * Installs the downloaded snapshot once an honest peer has certified its height, and returns true if it did. Otherwise
+     * Installs the downloaded snapshot once an honest peer has durably reached its height, and returns true if it did. Otherwise
      * faulty validators, as the only holders of some checkpoints, could make every honest validator skip those blocks.
      */
     boolean installSnapshotIfConfirmed(long confirmedHeight) {

@@ -52,7 +52,7 @@ public final class Synchronizer {
 
     private long targetHeight;
     private long behindSinceMillis;
-    private long fallbackMillis;
+    private long fallbackMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
 
     public Synchronizer(CoreContext context, BlockChain chain, PeerHeights peerHeights) {
@@ -69,7 +69,6 @@ public final class Synchronizer {
     public void start() {
         backfillHeight = chain.getCertifiedHeight();
         behindSinceMillis = context.getNowMillis();
-        fallbackMillis = behindSinceMillis;
     }
 
     public void handleBlockReply(int peer, BlockReply reply) {
@@ -78,7 +77,7 @@ public final class Synchronizer {
 
     public void handleSnapshotReply(int peer, SnapshotReply reply) {
         snapshotDownload.handleReply(peer, reply);
-        nextPollMillis = Long.MIN_VALUE;
+        installSnapshotIfConfirmed();
     }
 
     /** Applies at most one downloaded block, so that other input is not starved. Returns when to call it again. */
@@ -109,12 +108,7 @@ public final class Synchronizer {
 
     private void startDownloads(long nowMillis) {
         peerHeights.refreshHeights();
-        // The only honest peer ahead may have released the next block, so a long stall waives the confirmation.
-        boolean isConfirmationWaived = nowMillis >= getProgressMillis() + SNAPSHOT_FALLBACK_MILLIS;
-        if (snapshotDownload.installSnapshotIfConfirmed(
-                isConfirmationWaived ? Long.MAX_VALUE : peerHeights.getClusterHeight())) {
-            backfillHeight = chain.getCertifiedHeight();
-        }
+        installSnapshotIfConfirmed();
         downloads.expireDownloads();
         snapshotDownload.expireDownload();
         backfilledMillis.values().removeIf(millis -> millis < nowMillis - SyncSources.REQUEST_TIMEOUT_MILLIS);
@@ -143,6 +137,12 @@ public final class Synchronizer {
         }
     }
 
+    private void installSnapshotIfConfirmed() {
+        if (snapshotDownload.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
+            backfillHeight = chain.getCertifiedHeight();
+        }
+    }
+
     /** When this validator last certified a block or had no peer ahead. */
     private long getProgressMillis() {
         return Math.max(behindSinceMillis, chain.getCertifiedMillis());
@@ -152,23 +152,22 @@ public final class Synchronizer {
     private boolean requestCatchUp(SyncSources.Candidate candidate) {
         PeerStatus status = candidate.status();
         long nextHeight = chain.getCertifiedHeight() + 1;
+        long reachedHeight = Math.min(status.certifiedHeight(), peerHeights.getClusterHeight());
         int snapshotInterval = context.cluster().getParameters().snapshotInterval();
-        boolean isLongGap = Math.min(status.certifiedHeight(), peerHeights.getClusterHeight())
-                > chain.getDecidedHeight() + snapshotInterval + LAG_BLOCKS;
-        if (isLongGap || status.firstRetainedHeight() > nextHeight) {
-            if (snapshotDownload.isRunning()) {
-                return false;
+        boolean needsSnapshot = reachedHeight > chain.getDecidedHeight() + snapshotInterval + LAG_BLOCKS
+                || status.firstRetainedHeight() > nextHeight;
+        boolean isFallbackDue = reachedHeight >= nextHeight
+                && context.getNowMillis() >= Math.max(fallbackMillis, getProgressMillis()) + SNAPSHOT_FALLBACK_MILLIS;
+        if ((needsSnapshot || isFallbackDue) && !snapshotDownload.isRunning()) {
+            // A peer that falsely claims to have removed the next block must not postpone the fallback.
+            if (!needsSnapshot) {
+                fallbackMillis = context.getNowMillis();
             }
             snapshotDownload.startDownload(candidate.peer());
             return true;
         }
-        long waitingSinceMillis = Math.max(fallbackMillis, getProgressMillis());
-        if (Math.min(status.certifiedHeight(), peerHeights.getClusterHeight()) >= nextHeight
-                && context.getNowMillis() >= waitingSinceMillis + SNAPSHOT_FALLBACK_MILLIS
-                && !snapshotDownload.isRunning()) {
-            fallbackMillis = context.getNowMillis();
-            snapshotDownload.startDownload(candidate.peer());
-            return true;
+        if (needsSnapshot) {
+            return false;
         }
         long windowBlocks = Math.clamp(WINDOW_BYTES / downloads.getRecentBlockBytes(), 2, 1024);
         long lastHeight = Math.min(Math.min(targetHeight, status.certifiedHeight()), nextHeight + windowBlocks);

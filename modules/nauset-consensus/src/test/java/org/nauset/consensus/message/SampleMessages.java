@@ -52,6 +52,7 @@ public final class SampleMessages {
                         samples.createCounter(),
                         samples.createCounter(),
                         samples.createCounter(),
+                        samples.createCounter(),
                         samples.createBitSet());
             case RECOVERY_REQUEST -> new RecoveryRequest(random.nextLong());
             case RECOVERY_REPLY ->
@@ -61,7 +62,7 @@ public final class SampleMessages {
                         random.nextBoolean() ? samples.createSignedHeader() : null);
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());
             case ALERT -> alert;
-            case ALERT_SHARE -> new AlertShare(random.nextInt(4), share);
+            case ALERT_SHARE -> new AlertShare(random.nextInt(4), samples.createDigest(), share);
             case ALERT_CERTIFICATE -> new AlertCertificate(alert, share);
             case BLOCK_REQUEST ->
                 new BlockRequest(

@@ -40,7 +40,12 @@ final class FalseResponseLie implements Lie {
         Random random = context.random();
         return switch (message) {
             case PeerStatus status ->
-                new PeerStatus(status.certifiedHeight() + random.nextLong(HEIGHT_EXCESS), 1, 0, new BitSet());
+                new PeerStatus(
+                        status.certifiedHeight() + random.nextLong(HEIGHT_EXCESS),
+                        status.snapshotHeight() + random.nextLong(HEIGHT_EXCESS),
+                        1,
+                        0,
+                        new BitSet());
             case BlockReply reply ->
                 new BlockReply(
                         reply.requestId(),

@@ -87,7 +87,7 @@ final class FloodLie implements Lie {
                 new BlockRequest(
                         random.nextLong(), 1 + random.nextLong(anchor.round()), 0, BlockRequest.MAX_BLOCK_COUNT),
                 new SnapshotRequest(random.nextLong(), 0),
-                new PeerStatus(0, 1, 0, new BitSet()),
+                new PeerStatus(0, 0, 1, 0, new BitSet()),
                 new CheckpointShare(
                         anchor.round() + random.nextInt(1000),
                         context.createRandomDigest(),

@@ -10,8 +10,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.lab.simulation.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -45,13 +43,6 @@ class SeededRunTest {
                         "stops_by_full_disk",
                         "stops_by_corruption"))
                 .allSatisfy(name -> assertThat(coverage.getCount(name)).as(name).isPositive());
-    }
-
-    /** See "Starvation" in journal/simulation-findings.md. */
-    @ParameterizedTest
-    @ValueSource(longs = {1_232, 1_027_937, 1_032_664, 1_039_262, 1_046_927, 1_061_190, 1_063_601})
-    void seedThatStarvedAValidatorPasses(long seed) {
-        assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
     @Test

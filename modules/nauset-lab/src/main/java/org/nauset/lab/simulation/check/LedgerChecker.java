@@ -39,6 +39,7 @@ public final class LedgerChecker {
     private final Set<Integer> orderedForkers = new TreeSet<>();
     private @Nullable BlockHeader lastHeader;
     private long reportedHeight;
+    private long honestHeight;
 
     public LedgerChecker(SimulationContext context, ClusterContext clusterContext) {
         this.context = context;
@@ -64,6 +65,16 @@ public final class LedgerChecker {
     /** The highest height that any validator has reported as certified. */
     public long getReportedHeight() {
         return reportedHeight;
+    }
+
+    /** Records that an honest validator has stored the block at height. */
+    public void recordHonestBlock(long height) {
+        honestHeight = Math.max(honestHeight, height);
+    }
+
+    /** The highest height that an honest validator has stored. */
+    public long getHonestHeight() {
+        return honestHeight;
     }
 
     /** Checks a checkpoint share of an honest validator, or the header of a certified block. */

@@ -9,6 +9,7 @@ import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
@@ -114,6 +115,10 @@ final class ProcessMonitor {
         }
         reportedHeight = height;
         cluster.ledger.checkReportedBlock(index, block);
+        if (validator.isHonest()) {
+            checkSkippedBlocks(height - 1);
+            cluster.ledger.recordHonestBlock(height);
+        }
     }
 
     void checkOutcome(Envelope envelope, EnvelopeOutcome outcome) {
@@ -136,6 +141,12 @@ final class ProcessMonitor {
     void recordStart(CoreStatus startStatus) {
         replayedOwnRound = startStatus.newestRounds().get(index);
         reportedHeight = startStatus.certifiedHeight();
+        checkCondition(
+                reportedHeight >= validator.claimedSnapshotHeight
+                        || validator.getDisk().isCorrupted(),
+                "durable_snapshot",
+                () -> "restarted at height=" + reportedHeight + " after claiming snapshotHeight="
+                        + validator.claimedSnapshotHeight);
     }
 
     void checkStep(CoreStatus newStatus) {
@@ -150,6 +161,7 @@ final class ProcessMonitor {
             }
         }
         if (validator.isHonest()) {
+            checkSkippedBlocks(newStatus.certifiedHeight());
             // An own unit is broadcast in the step in which it becomes durable.
             long durableRound = Math.max(replayedOwnRound, cluster.signing.getHighestSentRound(index));
             checkCondition(
@@ -173,11 +185,21 @@ final class ProcessMonitor {
         }
     }
 
+    /** By induction, some honest validator has stored each block up to the honest height. */
+    private void checkSkippedBlocks(long passedHeight) {
+        checkCondition(
+                passedHeight <= cluster.ledger.getHonestHeight(),
+                "stored_before_skipped",
+                () -> "passed height=" + passedHeight + " but honest validators have stored only height="
+                        + cluster.ledger.getHonestHeight());
+    }
+
     private void checkSentMessage(PeerMessage message) {
         switch (message) {
             case UnitMessage unitMessage -> checkSentHeader(unitMessage.unit().signedHeader());
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share -> cluster.ledger.checkHeaderDigest(index, share.height(), share.headerDigest());
+            case PeerStatus sent -> validator.claimedSnapshotHeight = sent.snapshotHeight();
             case AlertCertificate unusedCertificate -> context.coverage().incrementCount("alert_certificates");
             case BlockRequest request ->
                 context.coverage()

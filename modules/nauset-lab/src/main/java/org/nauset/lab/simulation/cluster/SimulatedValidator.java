@@ -15,6 +15,9 @@ import org.nauset.protocol.envelope.Envelope;
  * process that a storage fault has stopped.
  */
 public final class SimulatedValidator {
+    /** The snapshot height in the latest status since the last loss of synced data. */
+    long claimedSnapshotHeight;
+
     private final SimulatedCluster cluster;
     private final SimulationContext context;
     private final int index;
@@ -112,6 +115,7 @@ public final class SimulatedValidator {
     /** Call during an outage, with every change of the disk that loses synced data. */
     public void recordDiskLoss() {
         hasStaleDisk = true;
+        claimedSnapshotHeight = 0;
         cluster.signing.recordDiskLoss(index);
     }
 

@@ -110,7 +110,7 @@ class StoreCrashTest {
             (random.nextBoolean() ? disk : archiveDisk).failAfterMutations(random.nextInt(200));
             for (long height = storedHeight + 1; height <= storedHeight + 25; height++) {
                 appendRound(fixture, height);
-                fixture.getStore().setFloor(height - 3);
+                fixture.getStore().setFloor(height - 3, height);
                 fixture.getExecutors().runRandomTasks(random, random.nextInt(40));
             }
             crashAndRecover(fixture, random, disk, archiveDisk);

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.ConsensusCore;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.AlertShare;
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CorePorts;
@@ -16,12 +22,13 @@ import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestStore;
 import org.nauset.validator.submission.SubmissionQueue;
 
-/** Peers sign only the first alert that a validator raises about a forker, so no restart may let it raise another. */
+/** Peers sign few alerts per sender and forker, so only a lost disk may let a validator raise another. */
 class AlertDurabilityTest {
     @Test
     void syncThatReleasesAnAlertCoversTheForkProof() {
@@ -64,5 +71,83 @@ class AlertDurabilityTest {
 
         // What survives a power loss is a prefix of these calls that may end at the sync.
         assertThat(calls).containsExactly("alert/3", "fork/3", "sync");
+    }
+
+    @Test
+    void secondAlertOfAWipedValidatorIsCertified() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(6);
+        });
+        ByzantinePeer forker = cluster.getByzantinePeer(6);
+        Set<Alert> alerts = new HashSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage unit) {
+                forker.recordUnit(unit);
+            } else if (delivery.sender() == 0 && delivery.message() instanceof Alert alert) {
+                alerts.add(alert);
+            }
+        });
+        long forkRound = cluster.pauseRounds();
+        forker.network.send(0, forker.signUnit(forkRound, Bytes.EMPTY));
+        forker.network.send(0, forker.signUnit(forkRound, Bytes.EMPTY));
+        cluster.runFor(100);
+        assertThat(alerts).hasSize(1);
+
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof ForkProofMessage);
+        cluster.startValidator(0);
+        cluster.resumeRounds();
+        cluster.waitForIdenticalBlocks(5);
+        long round = cluster.pauseRounds();
+        UnitMessage lateUnit = forker.signUnit(round, Bytes.EMPTY);
+        forker.network.send(0, lateUnit);
+        cluster.runFor(100);
+        cluster.limitRounds(0, round + 1);
+        cluster.runFor(100);
+        assertThat(cluster.getHeaders(round + 1).get(0).strongParentCreators().get(6))
+                .isTrue();
+
+        // Every quorum now needs the unit of validator 0, whose parent only its second alert lists.
+        cluster.stopValidator(5);
+        cluster.dropDeliveries(_ -> false);
+        cluster.resumeRounds();
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
+
+        assertThat(alerts).hasSize(2);
+        assertThat(ScriptedCluster.findOrderingHeight(blocks, lateUnit)).isPositive();
+    }
+
+    @Test
+    void validatorSignsThreeAlertsPerSenderAndForkerAcrossRestarts() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(5, 6);
+        });
+        ByzantinePeer sender = cluster.getByzantinePeer(5);
+        ByzantinePeer forker = cluster.getByzantinePeer(6);
+        Set<Bytes> shares = new HashSet<>();
+        sender.setResponder((_, message) -> {
+            if (message instanceof AlertShare share) {
+                shares.add(share.share());
+            }
+        });
+        long round = cluster.pauseRounds();
+        List<UnitMessage> variants = Stream.generate(() -> forker.signUnit(round, Bytes.EMPTY))
+                .limit(6)
+                .toList();
+        variants.forEach(variant -> forker.network.send(0, variant));
+        cluster.runFor(100);
+
+        for (UnitMessage variant : variants) {
+            sender.network.send(0, new Alert(5, 6, List.of(variant.unit().getReference())));
+            cluster.runFor(100);
+            cluster.stopValidator(0);
+            cluster.startValidator(0);
+            cluster.runFor(1000);
+        }
+
+        assertThat(shares).hasSize(3);
     }
 }

@@ -41,6 +41,11 @@ final class ByzantinePeer implements NetworkEndpoint {
         this.responder = responder;
     }
 
+    /** Makes a unit that did not arrive on this peer's connections available as a parent. */
+    void recordUnit(UnitMessage message) {
+        receivedUnits.add(message.unit().getReference());
+    }
+
     /** Links every received unit of the round before. No two calls give the same digest. */
     UnitMessage signUnit(long round, Bytes payload) {
         return signUnit(
@@ -61,8 +66,8 @@ final class ByzantinePeer implements NetworkEndpoint {
 
     @Override
     public void handleMessage(int peerIndex, VerifiedMessage message) {
-        if (message.getMessage() instanceof UnitMessage(List<Digest> unusedDigests, Unit unit)) {
-            receivedUnits.add(unit.getReference());
+        if (message.getMessage() instanceof UnitMessage unit) {
+            recordUnit(unit);
         }
         responder.accept(peerIndex, message.getMessage());
     }

@@ -53,7 +53,7 @@ class ByzantineSourceTest {
         List<PeerMessage> requests = new ArrayList<>();
         source.setResponder((peer, message) -> {
             if (message instanceof PeerStatus) {
-                source.network.send(peer, new PeerStatus(1_000_000, 1, 0, new BitSet()));
+                source.network.send(peer, new PeerStatus(1_000_000, 1_000_000, 1, 0, new BitSet()));
             } else if (peer == 0 && message instanceof BlockRequest request) {
                 requests.add(request);
                 CertifiedBlock block =

@@ -1,11 +1,13 @@
 package org.nauset.lab.simulation.scripted;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.lab.simulation.network.DelayModel;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.storage.StoreSettings;
 
 /** The settings of a {@link ScriptedCluster}. A test overwrites the defaults that matter to it. */
 final class ClusterScript {
@@ -14,6 +16,7 @@ final class ClusterScript {
     int snapshotInterval = 200;
     int sequenceWindow = 65_536;
     long laneCapacityBytes = 64 << 20;
+    UnaryOperator<StoreSettings> storeCustomizer = UnaryOperator.identity();
     SignatureSuite suite = SignatureSuite.FAST;
     ProcessTiming timing = ProcessTiming.INSTANT;
     DelayModel delayModel = (_, _) -> 5_000;

@@ -74,7 +74,7 @@ final class ScriptedCluster {
                 script.laneCapacityBytes,
                 index -> new ValidatorOptions(
                         CoreSettings.createDefaults(index, 0).withRoundIntervals(50, 50),
-                        StoreSettings.createDefaults(keys.getGenesis(), index),
+                        script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
                         script.timing,
                         (admitted, selected) -> admitted.isEmpty()
                                         || admitted.getFirst().getReference().round() >= roundLimits[index]

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.CheckpointShare;
@@ -94,10 +96,16 @@ class StarvationTest {
             }
         }
 
-        assertThat(cluster.getHeaders(pausedRound + 10))
-                .as("creators while validator 0 waits")
-                .containsOnlyKeys(1, 2);
-        assertThat(cluster.getStatus(0).lastSignedRound()).isGreaterThan(pausedRound);
+        // Peers complete each round in less time than validator 0 waits for a quorum without the forger.
+        assertThat(cluster.getHeaders(pausedRound + 5).get(1).timestampMillis()
+                        - cluster.getHeaders(pausedRound + 4).get(1).timestampMillis())
+                .isLessThan(100);
+        assertThat(LongStream.rangeClosed(pausedRound + 1, lastRound)
+                        .mapToObj(round -> cluster.getHeaders(round).get(0))
+                        .filter(Objects::nonNull)
+                        .findFirst())
+                .hasValueSatisfying(header ->
+                        assertThat(header.strongParentCreators().stream()).containsExactly(1, 2, 3));
     }
 
     @Test

@@ -22,12 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.client.routing.ConnectionBudget;
+import org.nauset.client.routing.HeightHistory;
 import org.nauset.client.routing.ProgressMonitor;
 import org.nauset.client.routing.ValidatorDirectory;
 import org.nauset.protocol.api.ApiMessages;
@@ -49,6 +52,9 @@ public final class ClientContext implements AutoCloseable {
     /** Covers 40 MB/s at a round trip of 100 ms. A fixed window also disables gRPC's bandwidth-probing pings. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
 
+    /** Together they sign faster than the event loop of one gateway sends. They start on first use. */
+    private static final int SIGNING_THREAD_COUNT = 4;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
     private final Genesis genesis;
@@ -63,6 +69,10 @@ public final class ClientContext implements AutoCloseable {
     private final ExecutorService handshakeExecutor;
     /** Separate from the handshakes, so that a mass failover delays no receipt. */
     private final ExecutorService pairingExecutor;
+
+    private final ExecutorService signingExecutor;
+
+    private volatile @Nullable CheckpointSurvey survey;
 
     private ClientContext(
             Genesis genesis, Map<Integer, NetworkAddress> overrides, List<Integer> preferred, int threadCount) {
@@ -83,6 +93,8 @@ public final class ClientContext implements AutoCloseable {
         handshakeExecutor = Executors.newFixedThreadPool(
                 Math.max(2, threadCount), new DefaultThreadFactory("nauset-client-tls", true));
         pairingExecutor = Executors.newFixedThreadPool(2, new DefaultThreadFactory("nauset-client-pairing", true));
+        signingExecutor = Executors.newFixedThreadPool(
+                SIGNING_THREAD_COUNT, new DefaultThreadFactory("nauset-client-signing", true));
     }
 
     /** Reads the genesis file, and uses one event loop, which is enough for one gateway. */
@@ -129,6 +141,10 @@ public final class ClientContext implements AutoCloseable {
         return connectionBudget;
     }
 
+    public Executor getSigningExecutor() {
+        return signingExecutor;
+    }
+
     /** Verifies off the event loops. The result is already complete if the checkpoint is cached. */
     public CompletableFuture<Boolean> verifyCheckpoint(Checkpoint checkpoint) {
         return verifier.verifyCheckpointAsync(checkpoint, pairingExecutor);
@@ -137,6 +153,21 @@ public final class ClientContext implements AutoCloseable {
     /** Measures the round trip to every validator in the background, unless a measurement is recent. */
     public void requestRoundTrips(Credentials credentials, long nowNanos) {
         roundTripProbe.startIfDue(credentials, nowNanos);
+    }
+
+    /** Starts or extends the polling of every validator's checkpoint, and returns what it has found so far. */
+    public HeightHistory requestSurvey(Credentials credentials, long nowNanos) {
+        CheckpointSurvey current = survey;
+        if (current == null || !current.extendSurvey(nowNanos)) {
+            synchronized (this) {
+                current = survey;
+                if (current == null || !current.extendSurvey(nowNanos)) {
+                    current = new CheckpointSurvey(this, credentials, nowNanos);
+                    survey = current;
+                }
+            }
+        }
+        return current.getHistory();
     }
 
     public EventLoop selectEventLoop() {
@@ -176,10 +207,15 @@ public final class ClientContext implements AutoCloseable {
     @Override
     public void close() {
         roundTripProbe.stop();
+        CheckpointSurvey current = survey;
+        if (current != null) {
+            current.close();
+        }
         // The quiet period lets the closed connections' last callbacks run.
         eventLoops.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         handshakeExecutor.shutdown();
         pairingExecutor.shutdown();
+        signingExecutor.shutdownNow();
     }
 
     private SslContext createTlsContext(int validatorIndex) {

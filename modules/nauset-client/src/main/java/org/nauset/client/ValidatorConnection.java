@@ -9,7 +9,10 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -35,6 +38,7 @@ public final class ValidatorConnection implements AutoCloseable {
     private final byte[] token;
     private final ConnectionBudget budget;
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final Set<ClientCall<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
 
     ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token, ConnectionBudget budget) {
         this.validatorIndex = validatorIndex;
@@ -115,12 +119,25 @@ public final class ValidatorConnection implements AutoCloseable {
         }
     }
 
-    /** Ends all calls with UNAVAILABLE. */
+    /** Ends all calls, and discards their unread messages. */
     @Override
     public void close() {
         if (!isClosed.getAndSet(true)) {
             channel.shutdownNow();
             budget.addConnections(-1);
+            openCalls.forEach(ValidatorConnection::discardMessages);
+        }
+    }
+
+    /**
+     * A call that the validator or the network has ended keeps its unread messages, up to a flow-control window of direct
+     * memory, until they are requested. Shutting the channel down does not release them.
+     */
+    private static void discardMessages(ClientCall<?, ?> call) {
+        try {
+            call.request(Integer.MAX_VALUE);
+        } catch (RejectedExecutionException exception) {
+            // The context was closed first, and its event loops with it.
         }
     }
 
@@ -139,21 +156,31 @@ public final class ValidatorConnection implements AutoCloseable {
         } finally {
             Context.ROOT.detach(callerContext);
         }
+        AtomicBoolean hasEnded = new AtomicBoolean();
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
                     public void onMessage(R message) {
-                        messageHandler.accept(message);
+                        if (!isClosed.get()) {
+                            messageHandler.accept(message);
+                        }
                     }
 
                     @Override
                     public void onClose(Status status, Metadata trailers) {
+                        hasEnded.set(true);
+                        openCalls.remove(call);
                         endHandler.accept(ClientException.createForValidator(
                                 validatorIndex, ApiErrors.readError(status, trailers)));
                     }
                 },
                 headers);
-        call.request(1);
+        // Only a started call accepts requests, and it may have ended on the event loop already.
+        openCalls.add(call);
+        if (hasEnded.get()) {
+            openCalls.remove(call);
+        }
+        call.request(isClosed.get() ? Integer.MAX_VALUE : 1);
         return call;
     }
 }

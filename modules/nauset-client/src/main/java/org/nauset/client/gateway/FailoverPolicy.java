@@ -4,6 +4,8 @@ import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.client.routing.HeightHistory;
 import org.nauset.client.routing.ValidatorHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,15 +19,20 @@ final class FailoverPolicy {
     /** A timer that is this late shows a stall of this process, such as a garbage collection. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** An envelope normally becomes final within 7 blocks, however long the rounds take. */
+    private static final int LATE_BLOCK_COUNT = 12;
+
     private final ClientContext context;
+    private final Credentials credentials;
     /** After a stall, the receipts that look late may be waiting in the socket buffers until this time. */
     private long recoveryEndNanos = System.nanoTime();
 
     /** The latest creation time of an envelope whose receipt has arrived. */
     private long newestFinalNanos = System.nanoTime();
 
-    FailoverPolicy(ClientContext context) {
+    FailoverPolicy(ClientContext context, Credentials credentials) {
         this.context = context;
+        this.credentials = credentials;
     }
 
     void recordTimerDelay(long delayNanos, long nowNanos) {
@@ -91,21 +98,34 @@ final class FailoverPolicy {
         long recentNanos = nowNanos - (isRefusing ? timeoutNanos * 3 / 2 : timeoutNanos / 2);
         boolean servesNobody = !health.hasIncludedSince(recentNanos)
                 || (suspect.equals(source) && !health.hasDeliveredSince(recentNanos));
-        // At most f validators are faulty. Avoiding more would concentrate an overload on the rest.
-        if (isOvertaken
-                && servesNobody
-                && context.getDirectory().countFaulty(nowNanos)
-                        < context.getGenesis().getFaultBound()
-                && health.markFaulty(nowNanos)) {
-            LOGGER.info(
-                    "Avoiding validatorIndex={}: its receipts are late while others' are not",
-                    suspect.getValidatorIndex());
+        if (isOvertaken && confirmFault(suspect, servesNobody, nowNanos)) {
             return suspect;
         }
         // Moving refused envelopes around does not relieve an overloaded cluster, so they get the lower rate.
-        return (isOvertaken && health.isFaulty(nowNanos))
-                        || context.getConnectionBudget().tryAcquireFailover(isOvertaken && !isRefusing, nowNanos)
+        if (context.getConnectionBudget().tryAcquireFailover(isOvertaken && !isRefusing, nowNanos)) {
+            return suspect;
+        }
+        // If every validator in use has failed, no envelope is overtaken. Only the others can show the progress.
+        HeightHistory history = context.requestSurvey(credentials, nowNanos);
+        boolean isLateInBlocks = !isRefusing
+                && !history.isResuming(nowNanos)
+                && history.countBlocksSince(envelope.attemptNanos) >= LATE_BLOCK_COUNT;
+        return isLateInBlocks && confirmFault(suspect, !health.hasIncludedSince(nowNanos - timeoutNanos), nowNanos)
                 ? suspect
                 : null;
+    }
+
+    /** Marks the validator faulty if it serves nobody, and returns whether it is marked. */
+    private boolean confirmFault(ValidatorLink suspect, boolean servesNobody, long nowNanos) {
+        // At most f validators are faulty. Avoiding more would concentrate an overload on the rest.
+        if (servesNobody
+                && context.getDirectory().countFaulty(nowNanos)
+                        < context.getGenesis().getFaultBound()
+                && suspect.getHealth().markFaulty(nowNanos)) {
+            LOGGER.info(
+                    "Avoiding validatorIndex={}: its receipts are late while the cluster makes progress",
+                    suspect.getValidatorIndex());
+        }
+        return suspect.getHealth().isFaulty(nowNanos);
     }
 }

@@ -82,9 +82,9 @@ final class GatewayDriver implements ValidatorLink.Listener {
         firstOrdinal = nextOrdinal;
         flushNanos = System.nanoTime() - BATCHING_FLUSH_INTERVAL_NANOS;
         eventLoop = context.selectEventLoop();
-        outbox = new Outbox(context, credentials, settings);
+        outbox = new Outbox(context, credentials, settings, eventLoop);
         selector = new ValidatorSelector(context, credentials);
-        failoverPolicy = new FailoverPolicy(context);
+        failoverPolicy = new FailoverPolicy(context, credentials);
         timer = new StepTimer(eventLoop, failoverPolicy, this::runStep);
         lookups = new ReceiptLookups(context, credentials.getClientId(), eventLoop, this::handleLookup);
         errors = new ErrorTally(context.getGenesis());
@@ -176,8 +176,13 @@ final class GatewayDriver implements ValidatorLink.Listener {
                 case OVERLOADED, OUT_OF_ORDER, BEYOND_WINDOW, REVOKED ->
                     link.getWindow().recordRejection(result.getError(), settings.isOrdered(), nowNanos);
                 default -> {
-                    handleFailure(link, error, false);
-                    return;
+                    if (error.getCode() != ErrorCode.UNAVAILABLE
+                            || !context.getProgress().isStalled(nowNanos)) {
+                        handleFailure(link, error, false);
+                        return;
+                    }
+                    // Without a quorum every validator refuses, so another connection would gain nothing.
+                    link.getWindow().recordRejection(result.getError(), settings.isOrdered(), nowNanos);
                 }
             }
         }
@@ -240,10 +245,16 @@ final class GatewayDriver implements ValidatorLink.Listener {
                 outbox.addInstruction(instruction, nowNanos);
             }
         }
-        outbox.signBatch(nowNanos);
+        CompletableFuture<Void> signing = outbox.signEnvelopes(nowNanos);
         links.recordNewEnvelopes(Math.max(0, outbox.getEnvelopes().size() - previousEnvelopeCount), nowNanos);
         context.requestRoundTrips(credentials, nowNanos);
-        runStep();
+        signing.thenRun(this::runStep).exceptionally(failure -> {
+            if (!isClosed.get()) {
+                LOGGER.error("Signing or sending failed; closing the gateway", failure);
+                close(new ClientException(ErrorCode.UNAVAILABLE, "signing or sending failed: " + failure.getMessage()));
+            }
+            return null;
+        });
     }
 
     /** Does everything that is due, and schedules the next timer. */
@@ -312,7 +323,10 @@ final class GatewayDriver implements ValidatorLink.Listener {
         }
         ValidatorLink source = links.getSource();
         ValidatorLink failed = links.findFaultyLink(nowNanos);
+        // The survey has checked every validator for lag, so the replacement of a lagging one needs no race.
+        boolean isLate = failed == null || !failed.getHealth().isLagging(nowNanos);
         timer.reportDelay(nowNanos);
+        context.getProgress().recordWait(outbox.getOldestAgeNanos(nowNanos), nowNanos);
         if (failed == null && source != null) {
             failed = failoverPolicy.findFailedLink(outbox.getEnvelopes(), source, isProgressing(nowNanos), nowNanos);
             if (failed != null) {
@@ -321,7 +335,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
             }
         }
         if (failed != null) {
-            leaveLink(failed, true, nowNanos);
+            leaveLink(failed, isLate, nowNanos);
         }
     }
 

@@ -20,7 +20,7 @@ import org.nauset.protocol.grpc.ValidatorStatus;
  *   <li>active: takes envelopes in turn with the other active links; one of them is the receipt source
  *   <li>racing: opened at a failover beside the only active link; gets a copy of every envelope and watches receipts.
  *       The first link to deliver a receipt becomes the active one, and the others close.
- *   <li>candidate: becomes active once its validator reports the phase ACTIVE
+ *   <li>candidate: becomes active once its validator reports the phase ACTIVE and a recent checkpoint
  *   <li>retired: takes no envelopes, and closes when none is outstanding
  * </ul>
  */
@@ -61,6 +61,9 @@ final class LinkSet {
     private int failureCount;
 
     private boolean shouldRace;
+    /** Whether a link has failed silently since the last receipt. */
+    private boolean hasLateFailure;
+
     private long raceEndNanos;
     private long reconnectNanos;
     private long rebalanceNanos;
@@ -92,7 +95,8 @@ final class LinkSet {
                 && nowNanos - reconnectNanos >= 0
                 && context.getConnectionBudget().canStartHandshake(waitingEnvelopeCount)) {
             boolean canRace = shouldRace && context.getConnectionBudget().hasSpareConnection();
-            for (int validatorIndex : selector.selectReplacements(canRace ? RACE_SIZE : 1, nowNanos)) {
+            boolean includesDistant = hasLateFailure || failureCount > RACE_SIZE;
+            for (int validatorIndex : selector.selectReplacements(canRace ? RACE_SIZE : 1, includesDistant, nowNanos)) {
                 ValidatorLink link = linkFactory.apply(validatorIndex);
                 (active.isEmpty() ? active : racing).add(link);
                 link.startWatching(nextOrdinal);
@@ -152,12 +156,12 @@ final class LinkSet {
         return source;
     }
 
-    /** An active link that another gateway has found faulty, or null. */
+    /** An active link whose validator this process has found faulty or lagging, or null. */
     @Nullable
     ValidatorLink findFaultyLink(long nowNanos) {
         for (ValidatorLink link : active) {
             // When every validator has a penalty, leaving gains nothing.
-            if (link.getHealth().isFaulty(nowNanos)
+            if ((link.getHealth().isFaulty(nowNanos) || link.getHealth().isLagging(nowNanos))
                     && !selector.listAvailable(nowNanos).isEmpty()) {
                 return link;
             }
@@ -194,6 +198,7 @@ final class LinkSet {
         }
         failureCount = 0;
         shouldRace = false;
+        hasLateFailure = false;
         if (racing.remove(link)) {
             // The winner has a copy of everything outstanding at the active link.
             active.forEach(ValidatorLink::stopWatching);
@@ -215,6 +220,7 @@ final class LinkSet {
         candidates.remove(link);
         retired.remove(link);
         if (active.remove(link) && active.isEmpty()) {
+            hasLateFailure |= isLate;
             shouldRace |= isLate || failureCount > 0;
             // The first replacements are immediate, because several validators often fail together.
             int backoffIndex = failureCount++ - RACE_SIZE;
@@ -288,13 +294,20 @@ final class LinkSet {
             if (!candidates.remove(link)) {
                 return;
             }
-            if (failure != null || status.getPhase() != ValidatorStatus.Phase.ACTIVE) {
+            if (failure != null || !isCurrent(status)) {
                 link.getHealth().markUnreachable(System.nanoTime());
                 link.close();
             } else {
                 activateCandidate(link);
             }
         });
+    }
+
+    /** A validator that is cut off from its peers stays in the phase ACTIVE. */
+    private boolean isCurrent(ValidatorStatus status) {
+        return status.getPhase() == ValidatorStatus.Phase.ACTIVE
+                && TimeUnit.MILLISECONDS.toNanos(status.getMillisSinceCheckpoint())
+                        <= 2 * context.getProgress().getTimeoutNanos();
     }
 
     private void activateCandidate(ValidatorLink link) {

@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -24,7 +26,7 @@ import org.nauset.protocol.grpc.SubmitRequest;
 /** Signs a gateway's envelopes, and tracks each as queued or outstanding at one link. Only the event loop uses it. */
 final class Outbox {
     private final ClientContext context;
-    private final Credentials credentials;
+    private final EnvelopeSigner signer;
     private final Digest gatewayId;
     private final GatewaySettings settings;
     /** By key, oldest first. */
@@ -34,18 +36,18 @@ final class Outbox {
 
     private final List<PendingInstruction> batch = new ArrayList<>();
     private int batchBytes;
-    private @Nullable Envelope lastSigned;
+    private @Nullable Envelope lastCreated;
     private double meanEnvelopeInstructions = 1;
     private final AtomicLong resentCount = new AtomicLong();
 
-    Outbox(ClientContext context, Credentials credentials, GatewaySettings settings) {
+    Outbox(ClientContext context, Credentials credentials, GatewaySettings settings, EventLoop eventLoop) {
         this.context = context;
-        this.credentials = credentials;
         this.settings = settings;
+        signer = new EnvelopeSigner(context, credentials.getKey(), eventLoop);
         gatewayId = credentials.getClientId();
     }
 
-    /** Adds to the current batch; the caller ends with {@link #signBatch}. */
+    /** Adds to the current batch; the caller ends with {@link #signEnvelopes}. */
     void addInstruction(PendingInstruction instruction, long nowNanos) {
         if (instruction.envelope != null || batch.contains(instruction)) {
             return;
@@ -56,20 +58,26 @@ final class Outbox {
                 && (batch.size() == settings.maxEnvelopeInstructions()
                         || batchBytes + sizeBytes > maxBatchBytes
                         || batch.get(0).sequence + batch.size() != instruction.sequence)) {
-            signBatch(nowNanos);
+            closeBatch(nowNanos);
         }
         batch.add(instruction);
         batchBytes += sizeBytes;
     }
 
-    void signBatch(long nowNanos) {
+    /** Completes on the event loop when everything added so far is signed and queued. */
+    CompletableFuture<Void> signEnvelopes(long nowNanos) {
+        closeBatch(nowNanos);
+        return signer.signEnvelopes(queue::addAll);
+    }
+
+    private void closeBatch(long nowNanos) {
         if (batch.isEmpty()) {
             return;
         }
         List<Bytes> payloads = new ArrayList<>(batch.size());
         batch.forEach(instruction -> payloads.add(Objects.requireNonNull(instruction.payload)));
         PendingEnvelope envelope =
-                signEnvelope(EntryKind.INSTRUCTION, settings.isOrdered(), batch.get(0).sequence, payloads, nowNanos);
+                createEnvelope(EntryKind.INSTRUCTION, settings.isOrdered(), batch.get(0).sequence, payloads, nowNanos);
         batch.forEach(instruction -> instruction.envelope = envelope);
         meanEnvelopeInstructions += (batch.size() - meanEnvelopeInstructions) / 16;
         batch.clear();
@@ -78,11 +86,11 @@ final class Outbox {
 
     /** A cancellation is never flagged ordered, so that it needs no other sequence number to be final. */
     void addCancellation(PendingInstruction instruction, long nowNanos) {
-        signBatch(nowNanos);
+        closeBatch(nowNanos);
         if (instruction.envelope == null || instruction.envelope.kind != EntryKind.CANCELLATION) {
             releaseInstruction(instruction);
             instruction.envelope =
-                    signEnvelope(EntryKind.CANCELLATION, false, instruction.sequence, List.of(Bytes.EMPTY), nowNanos);
+                    createEnvelope(EntryKind.CANCELLATION, false, instruction.sequence, List.of(Bytes.EMPTY), nowNanos);
         }
     }
 
@@ -113,7 +121,7 @@ final class Outbox {
         while (hasQueued()
                 && request.getEnvelopesCount() < maxCount
                 && link.getWindow().hasRoom(nowNanos)) {
-            sizeBytes += queue.element().encoded.getLength();
+            sizeBytes += queue.element().getEncoded().getLength();
             if (sizeBytes > ApiMessages.TARGET_MESSAGE_BYTES && request.getEnvelopesCount() > 0) {
                 break;
             }
@@ -128,7 +136,7 @@ final class Outbox {
             }
             envelope.link = link;
             link.getWindow().addOutstanding(1);
-            request.addEnvelopes(ApiMessages.toByteString(envelope.encoded));
+            request.addEnvelopes(ApiMessages.toByteString(envelope.getEncoded()));
         }
         return request.build();
     }
@@ -181,25 +189,18 @@ final class Outbox {
         return resentCount.get();
     }
 
-    private PendingEnvelope signEnvelope(
+    private PendingEnvelope createEnvelope(
             EntryKind kind, boolean isOrdered, long firstSequence, List<Bytes> payloads, long nowNanos) {
-        Envelope previous = lastSigned;
+        Envelope previous = lastCreated;
         // A continuation lets the validator merge the two envelopes under one signature.
-        lastSigned = previous != null && previous.getKind() == kind && previous.getEndSequence() == firstSequence
-                ? previous.signContinuation(context.getSigningContext(), credentials.getKey(), payloads)
-                : Envelope.sign(
-                        context.getSigningContext(),
-                        credentials.getKey(),
-                        kind,
-                        isOrdered,
-                        gatewayId,
-                        firstSequence,
-                        payloads);
-        PendingEnvelope envelope = new PendingEnvelope(lastSigned, nowNanos);
+        lastCreated = previous != null && previous.getKind() == kind && previous.getEndSequence() == firstSequence
+                ? previous.createUnsignedContinuation(payloads)
+                : Envelope.createUnsigned(kind, isOrdered, gatewayId, firstSequence, payloads);
+        PendingEnvelope envelope = new PendingEnvelope(lastCreated, nowNanos);
         // A repeated submission of a number that is final can meet the partly final envelope that held it. The older
         // envelope keeps the key, and the repeat ends through its receipt lookup.
         envelopes.putIfAbsent(envelope.getKey(), envelope);
-        queue.add(envelope);
+        signer.addEnvelope(envelope);
         return envelope;
     }
 

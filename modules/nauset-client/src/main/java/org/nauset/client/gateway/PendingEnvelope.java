@@ -1,20 +1,24 @@
 package org.nauset.client.gateway;
 
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 
-/** A signed envelope with at least one open instruction. Only the event loop uses it. */
+/** An envelope with at least one open instruction. Only the event loop uses it, except for addSignature. */
 final class PendingEnvelope {
-    final Bytes encoded;
+    /** Unsigned at first. Only a signed envelope is queued, and only a queued one is read. */
+    private Envelope envelope;
+
     final EntryKind kind;
     final long firstSequence;
     final int payloadCount;
     final long createdNanos;
     /** The instructions that still depend on it; at 0 it is no longer sent. */
     int openCount;
-    /** Where it is outstanding; null while it is queued. */
+    /** Where it is outstanding; null while it is queued or being signed. */
     @Nullable
     ValidatorLink link;
 
@@ -27,7 +31,7 @@ final class PendingEnvelope {
     int failoverCount;
 
     PendingEnvelope(Envelope envelope, long nowNanos) {
-        encoded = envelope.getEncoded();
+        this.envelope = envelope;
         kind = envelope.getKind();
         firstSequence = envelope.getFirstSequence();
         payloadCount = envelope.getPayloads().size();
@@ -39,6 +43,14 @@ final class PendingEnvelope {
     /** An instruction and its cancellation can be pending together. Sequence numbers are below 2^62. */
     static long computeKey(long firstSequence, int kindCode) {
         return firstSequence * 2 + (kindCode == EntryKind.CANCELLATION.getCode() ? 1 : 0);
+    }
+
+    void addSignature(SigningContext context, SigningKey key) {
+        envelope = envelope.copyWithSignature(context, key);
+    }
+
+    Bytes getEncoded() {
+        return envelope.getEncoded();
     }
 
     long getKey() {

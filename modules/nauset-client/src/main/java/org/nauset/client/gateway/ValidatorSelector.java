@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.routing.Penalty;
@@ -35,38 +37,90 @@ final class ValidatorSelector {
     }
 
     boolean isAvailable(int validatorIndex, long nowNanos) {
-        Penalty penalty = penalties.get(validatorIndex);
-        return (penalty == null || !penalty.isActive(nowNanos))
-                && context.getDirectory().getHealth(validatorIndex).getPenaltyNanos(nowNanos) == 0;
+        return !hasOwnPenalty(validatorIndex, nowNanos)
+                && !context.getDirectory().getHealth(validatorIndex).hasPenalty(nowNanos);
     }
 
     /** The validators without a penalty, nearest first. */
     List<Integer> listAvailable(long nowNanos) {
-        return context.listValidators(credentials).stream()
+        return filterAvailable(context.listValidators(credentials), nowNanos);
+    }
+
+    /**
+     * Returns up to maxCount validators to use in parallel, or one of them if it is serving another gateway of this
+     * process. Looking further for such a one would send all gateways to the same few. If all have a penalty, the choice
+     * is random, so that it eventually includes an honest one.
+     *
+     * @param includesDistant if true, the choice includes a validator that is not among the f nearest, because those
+     *     may have failed together
+     */
+    List<Integer> selectReplacements(int maxCount, boolean includesDistant, long nowNanos) {
+        List<Integer> validators = context.listValidators(credentials);
+        List<Integer> available = filterAvailable(validators, nowNanos);
+        if (available.isEmpty()) {
+            return preferServing(selectRandom(validators, maxCount), nowNanos);
+        }
+        List<Integer> nearest = preferServing(available.subList(0, Math.min(maxCount, available.size())), nowNanos);
+        if (!includesDistant || nearest.size() == 1) {
+            return nearest;
+        }
+        int faultBound = context.getGenesis().getFaultBound();
+        List<Integer> distant = filterAvailable(validators.subList(faultBound, 2 * faultBound + 1), nowNanos);
+        if (distant.isEmpty()) {
+            return nearest;
+        }
+        // A near censor would win the race, because it delivers the receipt of what a distant validator included.
+        List<Integer> near = validators.subList(0, faultBound);
+        if (near.stream()
+                        .filter(validatorIndex -> isSuspect(validatorIndex, nowNanos))
+                        .count()
+                >= 2) {
+            return findServing(filterAvailable(near, nowNanos), nowNanos)
+                    .orElseGet(() -> preferServing(selectRandom(distant, maxCount), nowNanos));
+        }
+        return Stream.of(nearest.subList(0, nearest.size() - 1), selectRandom(distant, 1), nearest)
+                .flatMap(List::stream)
+                .distinct()
+                .limit(maxCount)
+                .toList();
+    }
+
+    private boolean isSuspect(int validatorIndex, long nowNanos) {
+        return hasOwnPenalty(validatorIndex, nowNanos)
+                || context.getDirectory().getHealth(validatorIndex).isFaulty(nowNanos);
+    }
+
+    private boolean hasOwnPenalty(int validatorIndex, long nowNanos) {
+        Penalty penalty = penalties.get(validatorIndex);
+        return penalty != null && penalty.isActive(nowNanos);
+    }
+
+    private List<Integer> filterAvailable(List<Integer> validators, long nowNanos) {
+        return validators.stream()
                 .filter(validatorIndex -> isAvailable(validatorIndex, nowNanos))
                 .toList();
     }
 
-    /**
-     * Returns the nearest maxCount validators to use in parallel, or one of them if it is serving another gateway of
-     * this process. Looking further for such a one would send all gateways to the same few. If all have a penalty, the
-     * choice is random, so that it eventually includes an honest one.
-     */
-    List<Integer> selectReplacements(int maxCount, long nowNanos) {
-        List<Integer> candidates = listAvailable(nowNanos);
-        if (candidates.isEmpty()) {
-            candidates = new ArrayList<>(context.listValidators(credentials));
-            Collections.shuffle(candidates, ThreadLocalRandom.current());
-        }
-        candidates = candidates.subList(0, Math.min(maxCount, candidates.size()));
+    private List<Integer> preferServing(List<Integer> candidates, long nowNanos) {
+        return findServing(candidates, nowNanos).orElse(candidates);
+    }
+
+    /** The first candidate that needs no race, as a list of one. */
+    private Optional<List<Integer>> findServing(List<Integer> candidates, long nowNanos) {
         long recentNanos = nowNanos - context.getProgress().getTimeoutNanos() / 4;
         for (int validatorIndex : candidates) {
             ValidatorHealth health = context.getDirectory().getHealth(validatorIndex);
             if ((validatorIndex == getHomeValidator() && isAvailable(validatorIndex, nowNanos))
                     || (health.hasIncludedSince(recentNanos) && health.hasDeliveredSince(recentNanos))) {
-                return List.of(validatorIndex);
+                return Optional.of(List.of(validatorIndex));
             }
         }
-        return candidates;
+        return Optional.empty();
+    }
+
+    private static List<Integer> selectRandom(List<Integer> validators, int maxCount) {
+        List<Integer> shuffled = new ArrayList<>(validators);
+        Collections.shuffle(shuffled, ThreadLocalRandom.current());
+        return shuffled.subList(0, Math.min(maxCount, shuffled.size()));
     }
 }

@@ -12,10 +12,10 @@ public final class ConnectionBudget {
     private static final double OVERTAKEN_FAILOVERS_PER_GATEWAY_SECOND = 0.1;
 
     /**
-     * Keeps each handshake short when thousands of gateways reconnect together. At 100 ms per handshake between sites it
-     * allows 2,560 per second, about what eight cores complete.
+     * Keeps each handshake short when thousands of gateways reconnect together. At 250 ms per handshake across an
+     * ocean it allows 2,000 per second, about what eight cores complete.
      */
-    private static final int MAX_HANDSHAKE_COUNT = 256;
+    private static final int MAX_HANDSHAKE_COUNT = 512;
     /** Few gateways have this many envelopes waiting, and they carry most of the instructions. */
     private static final int URGENT_ENVELOPE_COUNT = 8;
 

@@ -28,10 +28,6 @@ public final class Penalty {
     }
 
     public boolean isActive(long nowNanos) {
-        return getRemainingNanos(nowNanos) > 0;
-    }
-
-    public long getRemainingNanos(long nowNanos) {
-        return Math.max(0, endNanos - nowNanos);
+        return endNanos - nowNanos > 0;
     }
 }

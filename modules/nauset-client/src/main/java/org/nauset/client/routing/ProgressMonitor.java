@@ -19,6 +19,8 @@ public final class ProgressMonitor {
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int SAMPLE_COUNT = 64;
+    /** Longer than one failover, and shorter than the 5 s after which a validator without a quorum refuses. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final long[] samples = new long[SAMPLE_COUNT];
     private long totalSampleCount;
@@ -28,8 +30,11 @@ public final class ProgressMonitor {
     private volatile long resumeNanos;
     /** The latest send time of an envelope that became final within the timeout. */
     private volatile long timelySendNanos;
+    /** Until then the cluster counts as stalled. */
+    private volatile long stallEndNanos;
 
     public ProgressMonitor(long nowNanos) {
+        stallEndNanos = nowNanos;
         sampleNanos = nowNanos - SAMPLE_INTERVAL_NANOS;
         resumeNanos = nowNanos;
         timelySendNanos = nowNanos;
@@ -59,6 +64,18 @@ public final class ProgressMonitor {
         return timelySendNanos - sendNanos > halfTimeoutNanos / 2
                 && nowNanos - resumeNanos > halfTimeoutNanos
                 && nowNanos - sampleNanos < halfTimeoutNanos / 2;
+    }
+
+    /** Records that a gateway has waited for a receipt for ageNanos. */
+    public void recordWait(long ageNanos, long nowNanos) {
+        if (ageNanos > STALL_NANOS && nowNanos - sampleNanos > STALL_NANOS) {
+            stallEndNanos = nowNanos + STALL_NANOS;
+        }
+    }
+
+    /** Whether no gateway of this process gets receipts, or that ended so recently that validators are still rejoining. */
+    public boolean isStalled(long nowNanos) {
+        return stallEndNanos - nowNanos > 0;
     }
 
     private synchronized void addSample(long latencyNanos, long nowNanos) {

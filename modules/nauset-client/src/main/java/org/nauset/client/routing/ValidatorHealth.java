@@ -8,12 +8,16 @@ public final class ValidatorHealth {
     /** Sorts a validator that has not been measured after every one that has. */
     private static final long UNKNOWN_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** After this time, a gateway that returns checks the validator's status first. */
+    private static final long LAGGING_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private final Penalty unreachable;
     private final Penalty faulty;
     private volatile long roundTripNanos = UNKNOWN_ROUND_TRIP_NANOS;
     private volatile long inclusionNanos;
     private volatile long deliveryNanos;
     private volatile long refusalNanos;
+    private volatile long laggingEndNanos;
 
     ValidatorHealth(long nowNanos) {
         unreachable = new Penalty(Duration.ofSeconds(2), Duration.ofSeconds(30), nowNanos);
@@ -21,6 +25,7 @@ public final class ValidatorHealth {
         inclusionNanos = nowNanos - TimeUnit.HOURS.toNanos(1);
         deliveryNanos = inclusionNanos;
         refusalNanos = inclusionNanos;
+        laggingEndNanos = inclusionNanos;
     }
 
     /** Prevents new connections for a while. Returns whether that is new. */
@@ -37,9 +42,24 @@ public final class ValidatorHealth {
         return faulty.isActive(nowNanos);
     }
 
-    /** How much longer new connections should avoid this validator; 0 if they need not. */
-    public long getPenaltyNanos(long nowNanos) {
-        return Math.max(unreachable.getRemainingNanos(nowNanos), faulty.getRemainingNanos(nowNanos));
+    /** The cluster certifies blocks without this validator, so connected gateways leave. Returns whether that is new. */
+    public boolean markLagging(long nowNanos) {
+        boolean isNew = !isLagging(nowNanos);
+        laggingEndNanos = nowNanos + LAGGING_NANOS;
+        return isNew;
+    }
+
+    public void clearLagging(long nowNanos) {
+        laggingEndNanos = nowNanos;
+    }
+
+    public boolean isLagging(long nowNanos) {
+        return laggingEndNanos - nowNanos > 0;
+    }
+
+    /** Whether new connections should avoid this validator. */
+    public boolean hasPenalty(long nowNanos) {
+        return unreachable.isActive(nowNanos) || faulty.isActive(nowNanos) || isLagging(nowNanos);
     }
 
     /** An envelope that was last sent to this validator has become final. */

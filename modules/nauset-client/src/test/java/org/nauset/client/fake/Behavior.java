@@ -7,6 +7,10 @@ public enum Behavior {
     CENSOR,
     /** Never replies on any call. */
     SILENT,
+    /** Is cut off from its peers: accepts envelopes, and stays at the checkpoint that it had. */
+    CUT_OFF,
+    /** Refuses every envelope as UNAVAILABLE. */
+    UNAVAILABLE,
     /** Includes envelopes, and sends no receipts or entries. */
     WITHHOLD,
     /** Refuses every envelope as OVERLOADED. */

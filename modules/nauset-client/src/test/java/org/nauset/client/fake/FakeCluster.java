@@ -56,9 +56,14 @@ public final class FakeCluster implements AutoCloseable {
     private final ClientContext context;
     private volatile long latencyMillis = 30;
     private volatile int maxBlockEnvelopes = Integer.MAX_VALUE;
+    private volatile boolean createsEmptyBlocks;
 
     /** Gateway g belongs to member g mod validatorCount. */
     public FakeCluster(int validatorCount, int gatewayCount) throws IOException {
+        this(validatorCount, gatewayCount, List.of());
+    }
+
+    public FakeCluster(int validatorCount, int gatewayCount, List<Integer> preferredValidators) throws IOException {
         dealt = DealtCluster.dealLocalCluster(validatorCount, gatewayCount, new Random(1));
         byte[] scalar = new byte[BlsKeys.SCALAR_SIZE_BYTES];
         Arrays.fill(scalar, (byte) 7);
@@ -82,7 +87,7 @@ public final class FakeCluster implements AutoCloseable {
             validators.add(new FakeValidator(index, this, TlsIdentity.generate(signingContext, index, key)));
             addresses.put(index, validators.get(index).getAddress());
         }
-        context = ClientContext.open(genesis, addresses, List.of(), 2);
+        context = ClientContext.open(genesis, addresses, preferredValidators, 2);
         blockTask = blockTimer.scheduleAtFixedRate(this::createBlock, 0, BLOCK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -158,6 +163,11 @@ public final class FakeCluster implements AutoCloseable {
         this.latencyMillis = latencyMillis;
     }
 
+    /** Empty blocks stand for the instructions of other processes. */
+    public void setCreatesEmptyBlocks(boolean createsEmptyBlocks) {
+        this.createsEmptyBlocks = createsEmptyBlocks;
+    }
+
     /** 0 pauses the cluster. */
     public void setMaxBlockEnvelopes(int maxBlockEnvelopes) {
         this.maxBlockEnvelopes = maxBlockEnvelopes;
@@ -187,7 +197,7 @@ public final class FakeCluster implements AutoCloseable {
 
     private void createBlock() {
         synchronized (ledger) {
-            if (ledger.createBlock(maxBlockEnvelopes)) {
+            if (ledger.createBlock(maxBlockEnvelopes, createsEmptyBlocks)) {
                 validators.forEach(FakeValidator::publishBlocks);
             }
         }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -74,6 +75,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private final AtomicInteger submitCallCount = new AtomicInteger();
     private final Server server;
     private int queuedCount;
+    private int cutOffBlockCount;
+    private long cutOffNanos;
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
 
@@ -93,7 +96,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     }
 
     public void setBehavior(Behavior behavior) {
-        this.behavior = behavior;
+        synchronized (ledger) {
+            this.behavior = behavior;
+            cutOffBlockCount = ledger.getBlocks().size();
+            cutOffNanos = System.nanoTime();
+        }
     }
 
     /** Envelopes beyond this many accepted and unordered ones are refused as OVERLOADED. */
@@ -231,13 +238,17 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ValidatorStatus> responses) {
         replyOnce(responses, () -> {
-            List<CertifiedBlock> blocks = ledger.getBlocks();
+            boolean isCutOff = behavior == Behavior.CUT_OFF;
+            List<CertifiedBlock> blocks =
+                    isCutOff ? ledger.getBlocks().subList(0, cutOffBlockCount) : ledger.getBlocks();
             Bytes checkpoint = blocks.isEmpty()
                     ? Bytes.EMPTY
                     : blocks.get(blocks.size() - 1).checkpoint().encode();
             return Optional.of(ValidatorStatus.newBuilder()
                     .setValidatorIndex(validatorIndex)
                     .setPhase(ValidatorStatus.Phase.ACTIVE)
+                    .setMillisSinceCheckpoint(
+                            isCutOff ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cutOffNanos) : 0)
                     .setCheckpoint(ApiMessages.toByteString(checkpoint))
                     .build());
         });
@@ -245,6 +256,16 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     private void admitEnvelope(Envelope envelope, StreamObserver<SubmitResponse> responses) {
         envelopeCount.incrementAndGet();
+        if (behavior == Behavior.UNAVAILABLE) {
+            sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, ErrorCode.UNAVAILABLE);
+            return;
+        }
+        VerifyingKey key =
+                Ed25519Keys.decodeVerifyingKey(CALLER.get().publicKey().toByteArray());
+        if (!envelope.verifySignature(cluster.getSigningContext(), key)) {
+            sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, ErrorCode.BAD_SIGNATURE);
+            return;
+        }
         if (behavior == Behavior.FALSE_OVERLOAD || queuedCount >= maxQueuedCount) {
             sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, ErrorCode.OVERLOADED);
             return;
@@ -252,7 +273,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         if (behavior == Behavior.FALSE_REVOCATION) {
             sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, ErrorCode.REVOKED);
         }
-        if (behavior != Behavior.CENSOR && behavior != Behavior.SILENT) {
+        if (behavior != Behavior.CENSOR && behavior != Behavior.SILENT && behavior != Behavior.CUT_OFF) {
             queuedCount++;
             ledger.addEnvelope(envelope, cluster.getLatencyMillis(), code -> {
                 queuedCount--;
@@ -280,7 +301,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     private void addStream(StreamObserver<?> responses, Runnable sender) {
         Runnable stream = () -> {
-            if (behavior != Behavior.SILENT && behavior != Behavior.WITHHOLD) {
+            if (behavior != Behavior.SILENT && behavior != Behavior.WITHHOLD && behavior != Behavior.CUT_OFF) {
                 sender.run();
             }
         };

@@ -68,6 +68,25 @@ class GatewayLoadTest {
     }
 
     @Test
+    void keepsItsConnectionsWhileEveryValidatorLacksAQuorum() throws InterruptedException {
+        int callCount = countSubmitCalls();
+        long startNanos = System.nanoTime();
+        cluster.setMaxBlockEnvelopes(0);
+        offerLoad(gateways, 300, 500);
+        FakeCluster.waitUntil(() -> cluster.getContext().getProgress().isStalled(System.nanoTime()));
+        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.UNAVAILABLE));
+        offerLoad(gateways, 300, 1500);
+        // Only a gateway with one of the 5 tokens per second moves, to at most 3 validators.
+        double allowedCount = 15 + 15 * (System.nanoTime() - startNanos) / 1e9;
+        assertThat(countSubmitCalls() - callCount).isLessThanOrEqualTo((int) allowedCount);
+        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.HONEST));
+        cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
+        FakeCluster.assertAllFinal(submissions);
+        assertThat(refusedCount).isZero();
+        assertThat(cluster.getLedger().getEntries()).hasSameSizeAs(submissions);
+    }
+
+    @Test
     void refusesTheExcessWithoutARetryStorm() throws InterruptedException {
         cluster.setMaxBlockEnvelopes(20);
         cluster.getValidators().forEach(validator -> validator.setMaxQueuedCount(60));

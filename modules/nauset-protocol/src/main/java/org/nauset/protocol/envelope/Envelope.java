@@ -85,14 +85,30 @@ public final class Envelope {
             Digest clientId,
             long firstSequence,
             List<Bytes> payloads) {
-        return encodeEnvelope(kind, isOrdered, clientId, Digest.ZERO, firstSequence, payloads, UNSIGNED)
+        return createUnsigned(kind, isOrdered, clientId, firstSequence, payloads)
                 .addSignature(context, key);
+    }
+
+    /** Like {@link #sign}, with a signature of zero bytes. See {@link #copyWithSignature}. */
+    public static Envelope createUnsigned(
+            EntryKind kind, boolean isOrdered, Digest clientId, long firstSequence, List<Bytes> payloads) {
+        return encodeEnvelope(kind, isOrdered, clientId, Digest.ZERO, firstSequence, payloads, UNSIGNED);
     }
 
     /** Signs the same gateway's next payloads, so that a validator can merge the two envelopes. */
     public Envelope signContinuation(SigningContext context, SigningKey key, List<Bytes> nextPayloads) {
-        return encodeEnvelope(kind, isOrdered, clientId, getLastLink(), getEndSequence(), nextPayloads, UNSIGNED)
-                .addSignature(context, key);
+        return createUnsignedContinuation(nextPayloads).addSignature(context, key);
+    }
+
+    /** The chain does not cover signatures, so consecutive envelopes can be created first and signed in parallel. */
+    public Envelope createUnsignedContinuation(List<Bytes> nextPayloads) {
+        return encodeEnvelope(kind, isOrdered, clientId, getLastLink(), getEndSequence(), nextPayloads, UNSIGNED);
+    }
+
+    public Envelope copyWithSignature(SigningContext context, SigningKey key) {
+        Envelope copy = decode(Bytes.wrap(encoded.toByteArray()));
+        copy.lastLink = getLastLink();
+        return copy.addSignature(context, key);
     }
 
     /** Joins envelopes of which each continues the one before. The result is validly signed if the last one is. */

@@ -46,15 +46,34 @@ Seven of the first 80,000 seeds from 1,000,000 failed the progress check. No see
 | Seeds | Cause | Fix |
 |---|---|---|
 | 1,027,937; 1,039,262 | A starting validator kept each peer's first recovery reply. That reply named a unit which it never received and which no other unit linked. With f validators silent it never counted q - 1 replies, and the cluster needed its units. | A later admitted unit of the replier also confirms the reply. |
-| 1,032,664 | A restarted validator knew that one peer forges, while the other two had forgotten it and formed quorums with the forger. It waited 200 ms for a quorum without the forger, but a new round restarted the timer every 100 ms, so it never signed. | The wait is also bounded to 1 s over all rounds. |
-| 1,046,927 | Two validators skipped five blocks by a snapshot, because their only source had released an earlier one. That source then lost its disk. A fourth validator requested the first skipped block forever, and the cluster needed its units. | After 10 s without the next block, a snapshot is requested too. The skipped blocks stay lost; `docs/guarantees.md` lists this limit. |
-| 1,061,190; 1,063,601 | Only faulty validators held some checkpoints. Honest ones installed their later snapshot, so no honest validator ever stored those blocks. | A snapshot is installed when f + 1 peers claim its height. That rule alone stalled seed 1,232, where the only honest peer ahead had released the next block, so a stall of 10 s waives it. Not tried: shares that are repeated for skipped heights, which could close the remaining gap. |
-| 1,067,269 | An honest validator stays 64 rounds behind with its pending buffer full, and a faulty one sends bad shares, so every checkpoint waits for it. | **Open.** |
+| 1,032,664 | A restarted validator knew that one peer forges, while the other two had forgotten it and formed quorums with the forger. It waited 200 ms for a quorum without the forger, but a new round restarted the timer every 100 ms, so it never signed. | One deadline bounds the wait over all rounds. |
+| 1,046,927 | Two validators skipped five blocks by a snapshot, because their only source had released an earlier one. That source then lost its disk. A fourth validator requested the first skipped block forever, and the cluster needed its units. | After 10 s without the next block, a snapshot is requested too. The loss itself is closed by the rules in [skipped-blocks.md](skipped-blocks.md). |
+| 1,061,190; 1,063,601 | Only faulty validators held some checkpoints. Honest ones installed their later snapshot, so no honest validator ever stored those blocks. | See [skipped-blocks.md](skipped-blocks.md). |
+| 1,067,269 | An honest validator was 64 rounds behind, and a faulty one sent bad shares, so every checkpoint waited for it and the cluster ran at its pace. It fetched one round per round trip of 220 ms. The broadcasts that would have closed the gap waited 14 s for their parents and expired after 10 s, so it had to fetch every round. The first guess, a full pending buffer, was wrong: it held 360 KiB. | A pending unit does not expire while the quorum round advances towards it. With only this change the seed passed, with 158 fetch requests instead of over 1,000. Not tried: slowing the rounds while checkpoints lag, which would also cover a full buffer. |
 
-`SeededRunTest` runs the fixed seeds. A change to the simulator's random draws changes what they cover.
+`StarvationTest` has a script for each cause, and each script fails when its fix is removed. The seeds were regression tests at
+first, but any change to the code changes what a seed covers.
+
+## A second alert
+
+A wiped validator forgets its alert. If it links a forker's unit before it receives the proof again, it needs a second alert, and
+peers signed only one. No seed stalled on this, but a script with seven validators did: with exactly q alive, no block for 60 s.
+
+| Option | Verdict |
+|---|---|
+| Learn all fork proofs from the q recovery replies before admitting a unit | The signers of the first alert need not be among the repliers, and a restored backup already holds the forker's units. |
+| Sign a new alert once the previous one is below the floor | A stalled cluster's floor does not move, and a colluder could have a forker's units admitted for ever. |
+| Sign three alerts per sender and forker | Chosen. A liar obtains at most five certificates instead of one. |
+
+A share now names its alert's digest. Otherwise a late share over the lost alert would mark its honest signer as an offender.
+
+## Memory of uncertified blocks
+
+Creation paused 100 heights above the checkpoint, and each built block kept its entries in memory. By calculation, 100 maximal
+rounds of 64 validators are 1.6 GB of units and 13 million entries of about 150 bytes, more than the heap of 3 GiB. Deciding now
+pauses at 16 maximal rounds. Creation does not pause with it, because peers may need later units to decide the lowest height.
+A single batch of late units is still bounded only by `gc_depth`; a lower bound would change the ordering rule.
 
 ## Not covered
 
-- A wiped validator forgets its alert. If it admits a forker's unit before it learns of the fork again, peers do not sign
-  its second alert, and its units that link that unit wait for the floor to pass. No seed has stalled on this.
 - A snapshot larger than one reply, and retention with an archive directory.

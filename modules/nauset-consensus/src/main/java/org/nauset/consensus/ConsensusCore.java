@@ -264,10 +264,12 @@ public final class ConsensusCore {
 
     /** Rounds wait for verification, and for checkpoints, which bounds the DAG when either stalls. */
     private boolean canCreateUnit() {
+        // While deciding pauses for memory, the quorum round is about the height that it would have reached.
+        long reachedHeight = chain.isAtMemoryLimit() ? graph.getQuorumRound() : chain.getDecidedHeight();
         return recovery.canSign()
                 && !verification.isBacklogged()
                 && !chain.isBacklogged()
-                && chain.getDecidedHeight()
+                && reachedHeight
                         <= chain.getCertifiedHeight()
                                 + Math.max(
                                         MIN_UNCERTIFIED_HEIGHTS,

@@ -102,6 +102,7 @@ final class BatchExecutor {
         }
         if (!current.includedInstructions.isEmpty()) {
             draft.sources.add(new ValidatorStore.EntrySource(unit.getLocation(), current.includedInstructions));
+            draft.sourceBytes += unit.getPayloadBytes();
         }
         if (unit.getReference().creator() == ownIndex) {
             draft.ownOutcomes.put(unit.getReference(), current.outcomes);

@@ -19,6 +19,7 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -28,6 +29,11 @@ import org.nauset.protocol.unit.UnitReference;
 public final class BlockChain {
     /** Deciding pauses while this many batches wait for verdicts, and unit creation pauses with it. */
     private static final int MAX_UNEXECUTED_BATCHES = 8;
+    /**
+     * Deciding pauses while the uncertified blocks hold the bytes or the entries of this many maximal rounds. A checkpoint
+     * takes about five rounds. With the default limits, they are 256 MiB of units and 2 million entries of about 150 bytes.
+     */
+    private static final int MAX_UNCERTIFIED_ROUNDS = 16;
 
     /** Reacts to progress, on the consensus thread. */
     public interface Listener {
@@ -41,6 +47,8 @@ public final class BlockChain {
     }
 
     private final int snapshotInterval;
+    private final long maxUncertifiedBytes;
+    private final long maxUncertifiedEntryCount;
     private final ReplicatedState state;
     private final UnitGraph graph;
     private final CorePorts ports;
@@ -48,6 +56,9 @@ public final class BlockChain {
     private final BatchExecutor executor;
     private final CheckpointExchange checkpoints;
     private final Deque<BlockDraft> hashingDrafts = new ArrayDeque<>();
+    /** Executed and not yet certified. */
+    private final Deque<BlockDraft> uncertifiedDrafts = new ArrayDeque<>();
+
     private Tip builtTip;
     private Tip certifiedTip;
     private long certifiedMillis;
@@ -65,7 +76,11 @@ public final class BlockChain {
             UnitGraph graph,
             EnvelopeVerification verification,
             Listener listener) {
-        snapshotInterval = context.cluster().getParameters().snapshotInterval();
+        ProtocolParameters parameters = context.cluster().getParameters();
+        snapshotInterval = parameters.snapshotInterval();
+        long maxUncertifiedUnitCount = (long) MAX_UNCERTIFIED_ROUNDS * context.getValidatorCount();
+        maxUncertifiedBytes = maxUncertifiedUnitCount * parameters.maxUnitBytes();
+        maxUncertifiedEntryCount = maxUncertifiedUnitCount * parameters.maxUnitInstructions();
         this.state = state;
         this.graph = graph;
         this.listener = listener;
@@ -96,7 +111,19 @@ public final class BlockChain {
 
     /** A snapshot needs the history and the ledger at one height, so deciding also waits for its block to execute. */
     public boolean canAddBatch() {
-        return executor.getDraftCount() < (getDecidedHeight() % snapshotInterval == 0 ? 1 : MAX_UNEXECUTED_BATCHES);
+        return executor.getDraftCount() < (getDecidedHeight() % snapshotInterval == 0 ? 1 : MAX_UNEXECUTED_BATCHES)
+                && !isAtMemoryLimit();
+    }
+
+    /** True if deciding waits for checkpoints to release the entries of built blocks. */
+    public boolean isAtMemoryLimit() {
+        long sourceBytes = 0;
+        long entryCount = 0;
+        for (BlockDraft draft : uncertifiedDrafts) {
+            sourceBytes += draft.sourceBytes;
+            entryCount += draft.entries.size();
+        }
+        return sourceBytes >= maxUncertifiedBytes || entryCount >= maxUncertifiedEntryCount;
     }
 
     public boolean isBacklogged() {
@@ -120,6 +147,7 @@ public final class BlockChain {
         }
         draft.batch.forEach(unit -> listener.handleExecutedUnit(unit.reference()));
         hashingDrafts.add(draft);
+        uncertifiedDrafts.add(draft);
         ports.tasks().runTask(TaskRunner.Priority.CRITICAL, draft::computeDigests, digests -> {
             draft.digests = digests;
             buildHeaders();
@@ -278,6 +306,7 @@ public final class BlockChain {
         if (builtTip.height() < header.height()) {
             builtTip = certifiedTip;
         }
+        uncertifiedDrafts.removeIf(draft -> draft.height <= header.height());
         checkpoints.pruneCertified(header.height());
         listener.handleCertifiedHeight(header.height());
     }

@@ -33,6 +33,8 @@ final class BlockDraft {
     /** For each own unit in the batch, one outcome per envelope. */
     final Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes = new HashMap<>();
 
+    /** The payload bytes of the units in sources, which the entries keep in memory. */
+    long sourceBytes;
     /** The state after this block; empty at heights without a snapshot. */
     Bytes snapshotState = Bytes.EMPTY;
 

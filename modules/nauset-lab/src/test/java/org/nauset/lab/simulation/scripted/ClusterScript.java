@@ -14,6 +14,7 @@ final class ClusterScript {
     int validatorCount = 4;
     int gcDepth = 100;
     int snapshotInterval = 200;
+    int maxUnitInstructions = 2048;
     int sequenceWindow = 65_536;
     long laneCapacityBytes = 64 << 20;
     UnaryOperator<StoreSettings> storeCustomizer = UnaryOperator.identity();
@@ -31,7 +32,7 @@ final class ClusterScript {
                 64 << 10,
                 512 << 10,
                 512,
-                2048,
+                maxUnitInstructions,
                 "110",
                 validatorCount,
                 gcDepth,

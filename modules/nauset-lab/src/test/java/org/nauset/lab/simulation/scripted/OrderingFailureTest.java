@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
@@ -155,6 +156,26 @@ class OrderingFailureTest {
     }
 
     /** Validator i receives the carrier of the first payload delayRounds + 2 i rounds late. */
+    @Test
+    void decidingPausesWhileUncertifiedBlocksHoldSixteenFullRounds() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.maxUnitInstructions = 256);
+        long height = cluster.getReportedHeight();
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof CheckpointShare);
+        String[] payloads = Collections.nCopies(256, "full").toArray(String[]::new);
+        for (int unitIndex = 0; unitIndex < 4 * 40; unitIndex++) {
+            cluster.submitEnvelope(unitIndex % 4, cluster.signInstructions(256L * unitIndex, payloads));
+            cluster.runFor(unitIndex % 4 == 3 ? 50 : 0);
+        }
+        cluster.runFor(30_000);
+
+        CoreStatus status = cluster.getStatus(0);
+        assertThat(status.decidedHeight() - height).isBetween(16L, 30L);
+        assertThat(status.quorumRound() - status.certifiedHeight()).isBetween(100L, 103L);
+        cluster.dropDeliveries(_ -> false);
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(110)))
+                .hasSize(256 * 4 * 40);
+    }
+
     private static CarrierResult delayCarrier(int startHeight, int delayRounds) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.gcDepth = GC_DEPTH;

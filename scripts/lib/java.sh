@@ -1,6 +1,7 @@
 # Finds and runs the JVM. Sourced by every launcher, also in the release archive.
 
 REQUIRED_JAVA_VERSION=25
+AOT_CACHE_DELAY_SECONDS=10
 
 exit_with_error() {
   echo "nauset: $*" >&2
@@ -28,28 +29,53 @@ find_jdk() {
     "openjdk-$REQUIRED_JAVA_VERSION-jdk) and set JAVA_HOME to it"
 }
 
-# Usage: exec_java LIBRARY_DIRECTORY MAIN_CLASS OPTIONS_DIRECTORY PROFILE_OPTION [ARGUMENT...]
+# Usage: find_aot_cache LIBRARY_DIRECTORY
+# Prints the path of the JVM's ahead-of-time cache, as the class AotCache computes it, or nothing if it is disabled.
+find_aot_cache() {
+  local directory=${NAUSET_AOT_CACHE_DIR-${XDG_CACHE_HOME:-~/.cache}/nauset} fingerprint
+  [[ -n $directory ]] || return 0
+  local files=("$(readlink -f "$JAVA_HOME")/lib/modules" "$1"/*.jar)
+  # macOS has other options of stat, and shasum in place of sha256sum.
+  fingerprint=$({ stat -L -c '%n %s %Y' "${files[@]}" 2>/dev/null || stat -L -f '%N %z %m' "${files[@]}"; } |
+    LC_ALL=C sort | if command -v sha256sum >/dev/null; then sha256sum; else shasum -a 256; fi)
+  echo "$directory/${fingerprint:0:16}.aot"
+}
+
+# Usage: exec_java LIBRARY_DIRECTORY MAIN_CLASS OPTIONS_DIRECTORY [ARGUMENT...]
+# The array JVM_OPTIONS holds the options that follow common.options.
 exec_java() {
-  local library_directory=$1 main_class=$2 options_directory=$3 profile_option=$4
-  shift 4
+  local library_directory=$1 main_class=$2 options_directory=$3
+  shift 3
   # In the C locale the JVM cannot open a path with a non-ASCII character.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
   # NAUSET_JAVA_OPTS is split at white space, without file name expansion.
   set -f
   # shellcheck disable=SC2086
-  exec "$JAVA_HOME/bin/java" "@$options_directory/common.options" "$profile_option" ${NAUSET_JAVA_OPTS:-} \
+  exec "$JAVA_HOME/bin/java" "@$options_directory/common.options" "${JVM_OPTIONS[@]}" ${NAUSET_JAVA_OPTS:-} \
     -cp "$library_directory/*" "$main_class" "$@"
 }
 
 # Usage: exec_nauset LIBRARY_DIRECTORY OPTIONS_DIRECTORY [ARGUMENT...]
 exec_nauset() {
-  local library_directory=$1 options_directory=$2 profile=command
+  local library_directory=$1 options_directory=$2 profile=command cache_file
   shift 2
   case "${1:-} ${2:-}" in
     "validator run") profile=validator ;;
     "submit "* | "tail "* | "receipt "*) profile=stream ;;
     "audit "*) profile=audit ;;
   esac
-  exec_java "$library_directory" org.nauset.cli.NausetCommand "$options_directory" \
-    "@$options_directory/$profile.options" "$@"
+  JVM_OPTIONS=("@$options_directory/$profile.options")
+  cache_file=$(find_aot_cache "$library_directory")
+  if [[ -O $cache_file ]]; then
+    JVM_OPTIONS+=("@$options_directory/aot.options" "-XX:AOTCache=$cache_file")
+  elif [[ -n $cache_file && $profile == validator ]]; then
+    # For the next start. The delay spares this start, and a validator that exits at once, the training run.
+    (
+      {
+        sleep "$AOT_CACHE_DELAY_SECONDS"
+        kill -0 $$ && NAUSET_JAVA_OPTS='' exec_nauset "$library_directory" "$options_directory" aot-cache
+      } </dev/null >/dev/null 2>&1 &
+    )
+  fi
+  exec_java "$library_directory" org.nauset.cli.NausetCommand "$options_directory" "$@"
 }

@@ -15,7 +15,10 @@ public final class CommandRunner {
 
     /** Returns the exit code: 1 for a failure and 2 for a usage error. */
     public static int runCommand(Object command, String... arguments) {
-        CommandLine commandLine = new CommandLine(command);
+        return executeCommandLine(new CommandLine(command), arguments);
+    }
+
+    static int executeCommandLine(CommandLine commandLine, String... arguments) {
         String name = commandLine.getCommandName();
         return commandLine
                 .setExpandAtFiles(false)

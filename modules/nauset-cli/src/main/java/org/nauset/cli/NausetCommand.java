@@ -1,6 +1,8 @@
 package org.nauset.cli;
 
+import java.util.List;
 import java.util.Objects;
+import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
 import org.nauset.cli.audit.ForksCommand;
 import org.nauset.cli.ceremony.CeremonyCommand;
@@ -22,8 +24,9 @@ import picocli.CommandLine.Command;
         description = "A leaderless Byzantine fault-tolerant ordering cluster.",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        versionProvider = NausetCommand.VersionProvider.class,
-        subcommands = {
+        versionProvider = NausetCommand.VersionProvider.class)
+public final class NausetCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             CeremonyCommand.class,
@@ -35,9 +38,9 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             AuditCommand.class,
             ForksCommand.class,
-            ReceiptCommand.class
-        })
-public final class NausetCommand {
+            ReceiptCommand.class,
+            AotCacheCommand.class);
+
     private NausetCommand() {}
 
     public static void main(String[] arguments) {
@@ -45,7 +48,19 @@ public final class NausetCommand {
             // logback.xml reads this property. Only a validator reports its normal operation.
             System.setProperty("nauset.log.default", "WARN");
         }
-        System.exit(CommandRunner.runCommand(new NausetCommand(), arguments));
+        System.exit(runCommand(arguments));
+    }
+
+    /** Returns the exit code. */
+    public static int runCommand(String... arguments) {
+        // picocli inspects every registered command by reflection, which takes 0.2 s for all of them.
+        List<Class<?>> namedCommands = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new NausetCommand());
+        (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        return CommandRunner.executeCommandLine(commandLine, arguments);
     }
 
     static final class VersionProvider implements CommandLine.IVersionProvider {

@@ -41,6 +41,9 @@ final class LogArchive implements BlockArchive {
     private static final int HEAP_BYTES_PER_BATCH_UNIT = 160;
     private static final int HEAP_BYTES_PER_BLOCK = 1024;
 
+    /** A restarted validator votes before it has appended this many blocks: a snapshot interval and its lag. */
+    private static final int DEFERRED_INDEX_BLOCK_COUNT = 256;
+
     private final StoreTasks tasks;
     private final LogWriter log;
     private final Catalog catalog;
@@ -54,6 +57,10 @@ final class LogArchive implements BlockArchive {
     private final AtomicLong unindexedBytes = new AtomicLong();
     private volatile @Nullable Snapshot newestSnapshot;
 
+    // These belong to the index executor.
+    private @Nullable Long deferredSegment;
+    private long addedBlockCount;
+
     LogArchive(StoreFiles files, StoreTasks tasks, LogWriter log, LogRecovery.RecoveredLog recovered, long cacheBytes)
             throws IOException {
         this.tasks = tasks;
@@ -62,6 +69,11 @@ final class LogArchive implements BlockArchive {
         newestSnapshot = recovered.snapshot();
         tables = new BlockTables(files, catalog);
         entryIndex = new EntryIndex(files, catalog, Locations.getSegment(recovered.endLocation()) - 1);
+        if (recovered.deferredTable() != null) {
+            deferredSegment = recovered.deferredTable().number();
+            tables.addUnindexedTable(recovered.deferredTable());
+            entryIndex.deferIndex(recovered.deferredTable());
+        }
         blockCache = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(cacheBytes)
@@ -80,11 +92,15 @@ final class LogArchive implements BlockArchive {
             blockCache.put(row.height(), block);
             unindexedBlocks.remove(row.height());
             unindexedBytes.addAndGet(-blockBytes);
+            if (++addedBlockCount == DEFERRED_INDEX_BLOCK_COUNT) {
+                buildDeferredIndex();
+            }
         });
     }
 
     /** Runs on the index executor, once the segment is sealed and durable. */
     void indexSegment(long number, long sizeBytes) throws IOException {
+        buildDeferredIndex();
         entryIndex.sealSegment(
                 new SegmentTable(number, sizeBytes, catalog.getMaxUnitRound(number), tables.getUnindexedRows(number)));
         tables.releaseRows(number);
@@ -146,6 +162,15 @@ final class LogArchive implements BlockArchive {
     @Override
     public long getFirstRetainedPosition() {
         return catalog.getRetained().firstPosition();
+    }
+
+    /** Runs on the index executor, which also removes segments, so no source segment disappears meanwhile. */
+    private void buildDeferredIndex() throws IOException {
+        if (deferredSegment != null) {
+            entryIndex.buildDeferredIndex();
+            tables.releaseRows(deferredSegment);
+            deferredSegment = null;
+        }
     }
 
     private @Nullable CertifiedBlock loadBlock(long height) throws IOException {

@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.consensus.port.ValidatorStore.EntrySource;
+import org.nauset.consensus.port.ValidatorStore.LoggedUnit;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
@@ -285,9 +287,9 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         try (LogCursor cursor = log.openCursor()) {
             long location = Locations.createLocation(segment.number(), SegmentFormat.FIRST_RECORD_OFFSET);
             while (Locations.getOffset(location) < segment.sizeBytes()) {
-                StoredRecord record = cursor.readRecord(location);
+                StoredRecord record = cursor.scanRecord(location);
                 if (record.getType() == RecordType.UNIT && UnitRecords.readRound(record) >= lowestRound) {
-                    units.add(UnitRecords.readUnit(record));
+                    units.add(UnitRecords.readUnit(record.copyRecord()));
                 }
                 location = record.getEndLocation();
             }

@@ -86,6 +86,27 @@ class LogStoreTest {
     }
 
     @Test
+    void defersTheIndexOfTheOpenSegmentUntilALookupOrLaterBlocks() throws IOException {
+        fixture.close();
+        fixture = new TestStore(new LocalDisk(directory), TestStore.SETTINGS.withSegmentBytes(1 << 30));
+        fixture.runRounds(1, 20);
+        long segment = FileKind.INDEX.listNumbers(new LocalDisk(directory)).last() + 1;
+
+        fixture.restartStore();
+        fixture.syncStore();
+        assertThat(fixture.getArchive().readBlock(20)).isNotNull();
+        assertThat(FileKind.INDEX.listNumbers(new LocalDisk(directory))).doesNotContain(segment);
+        fixture.assertStored(1, 20);
+        assertThat(FileKind.INDEX.listNumbers(new LocalDisk(directory))).contains(segment);
+
+        fixture.runRounds(21, 30);
+        fixture.restartStore();
+        fixture.runRounds(31, 290);
+        assertThat(FileKind.INDEX.listNumbers(new LocalDisk(directory))).contains(segment + 1);
+        fixture.assertStored(1, 290);
+    }
+
+    @Test
     void readsUnitsAndBlocksBeforeAnyTaskHasRun() {
         fixture.ledger.appendRounds(fixture.getStore(), 1, 5);
         Unit unit = fixture.ledger.getRound(6).units().getFirst();

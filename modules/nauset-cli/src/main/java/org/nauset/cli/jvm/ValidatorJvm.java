@@ -1,6 +1,9 @@
 package org.nauset.cli.jvm;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -28,24 +31,31 @@ public final class ValidatorJvm {
      */
     public static ProcessBuilder createProcessBuilder(
             List<String> extraJvmOptions, String mainClass, List<String> arguments, Path logFile) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(readOptions("common.options"));
-        command.addAll(readOptions("validator.options"));
-        command.addAll(extraJvmOptions);
+        List<String> options = new ArrayList<>();
+        AotCache.findForThisJvm().ifPresent(cache -> options.addAll(cache.createJvmOptions()));
+        options.addAll(extraJvmOptions);
         String userOptions =
                 System.getenv().getOrDefault("NAUSET_JAVA_OPTS", "").strip();
         if (!userOptions.isEmpty()) {
-            command.addAll(List.of(userOptions.split("\\s+", -1)));
+            options.addAll(List.of(userOptions.split("\\s+", -1)));
         }
-        command.add(mainClass);
-        command.addAll(arguments);
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-        // As an argument, the class path would exceed the 4 KiB of a command line that ProcessHandle can read.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        return builder;
+        return createBuilder(options, mainClass, arguments, logFile);
+    }
+
+    /**
+     * Returns a builder whose process writes an {@link AotCache} to {@code outputFile} when it exits. The process has the
+     * lowest scheduling priority, because it may share the machine with a validator under load.
+     */
+    public static ProcessBuilder createTrainingProcessBuilder(
+            Path outputFile, String mainClass, List<String> arguments, Path logFile) {
+        List<String> options =
+                List.of("-XX:AOTCacheOutput=" + outputFile, "-XX:ActiveProcessorCount=4", "-Xms256m", "-Xmx1g");
+        ProcessBuilder builder = createBuilder(options, mainClass, arguments, logFile);
+        builder.command().addAll(0, List.of("nice", "-n", "19"));
+        // Standard output would fill the log with the results of the client commands.
+        return builder.redirectErrorStream(false)
+                .redirectError(builder.redirectOutput())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
     }
 
     /** Sizes a JVM for an equal share of the processors and of 60% of the memory; the rest is for the page cache. */
@@ -61,7 +71,15 @@ public final class ValidatorJvm {
                 "-Xmx" + heapMebibytes + "m");
     }
 
-    private static List<String> readOptions(String resourceName) {
+    /** Absolute paths, so that a cache does not depend on the working directory. */
+    static List<Path> getClassPath() {
+        return Splitter.on(File.pathSeparator)
+                .splitToStream(System.getProperty("java.class.path"))
+                .map(element -> Path.of(element).toAbsolutePath())
+                .toList();
+    }
+
+    static List<String> readOptions(String resourceName) {
         try (InputStream input = Objects.requireNonNull(ValidatorJvm.class.getResourceAsStream(resourceName))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
@@ -70,5 +88,22 @@ public final class ValidatorJvm {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static ProcessBuilder createBuilder(
+            List<String> options, String mainClass, List<String> arguments, Path logFile) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(readOptions("common.options"));
+        command.addAll(readOptions("validator.options"));
+        command.addAll(options);
+        command.add(mainClass);
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        // As an argument, the class path would exceed the 4 KiB of a command line that ProcessHandle can read.
+        builder.environment().put("CLASSPATH", Joiner.on(File.pathSeparator).join(getClassPath()));
+        return builder;
     }
 }

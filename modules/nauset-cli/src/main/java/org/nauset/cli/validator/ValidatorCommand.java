@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import org.nauset.cli.ConfigOption;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
 import org.nauset.validator.runtime.ValidatorExtensions;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
 public final class ValidatorCommand {
     @Command(name = "run", description = "Runs one validator in the foreground, until SIGTERM or SIGINT.")
     int runValidator(@Mixin ConfigOption configOption) {
+        LibraryPreloader.startPreloading();
         return Validator.run(ValidatorConfig.read(configOption.getFile()), ValidatorExtensions.NONE);
     }
 

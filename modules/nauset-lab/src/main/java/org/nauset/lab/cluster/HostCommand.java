@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.aot.AotCacheWriter;
 import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.lab.process.Directories;
@@ -44,6 +46,9 @@ import picocli.CommandLine.Option;
 public final class HostCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** The time before the warm-up that a validator needs to start and to accept its gateways' connections. */
+    private static final Duration VALIDATOR_START_LEAD = Duration.ofSeconds(20);
+
     @Option(names = "--dir", required = true, paramLabel = "D", description = "The output of prepare.")
     private Path clusterDirectory;
 
@@ -67,7 +72,8 @@ public final class HostCommand implements Callable<Integer> {
             names = "--start-at",
             required = true,
             paramLabel = "UNIX_SECONDS",
-            description = "The start of warm-up, equal on all hosts. The validator itself starts at once.")
+            description =
+                    "The start of warm-up, equal on all hosts. The validator starts as soon as its AOT cache exists.")
     private long startUnixSeconds;
 
     @Option(names = "--listen-host", paramLabel = "HOST", description = "Default: the host in the genesis.")
@@ -129,6 +135,7 @@ public final class HostCommand implements Callable<Integer> {
                 jvmOptions,
                 restartsAfterCrash);
         installValidator(setup, cluster);
+        prepareAotCache();
         boolean hasFailed;
         try (ValidatorSupervisor supervisor = new ValidatorSupervisor(setup, clock)) {
             Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
@@ -151,6 +158,16 @@ public final class HostCommand implements Callable<Integer> {
             throw new CommandException(
                     "--start-at=%d is so long ago that the run has ended".formatted(startUnixSeconds));
         }
+    }
+
+    /** If the load starts too soon, the training run continues beside the validator, and serves its restarts. */
+    private void prepareAotCache() throws InterruptedException {
+        Thread.ofPlatform()
+                .name("aot-cache")
+                .daemon()
+                .start(AotCacheWriter::createIfPossible)
+                .join(Duration.between(Instant.now(), Instant.ofEpochSecond(startUnixSeconds))
+                        .minus(VALIDATOR_START_LEAD));
     }
 
     private String getRunDirectoryPrefix() {

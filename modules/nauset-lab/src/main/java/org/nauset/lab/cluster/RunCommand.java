@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.aot.AotCacheWriter;
 import org.nauset.lab.check.MergeCommand;
 import org.nauset.lab.process.Directories;
 import org.nauset.lab.recording.RecordOptions;
@@ -60,6 +61,7 @@ public final class RunCommand implements Callable<Integer> {
         removeEarlierRun(Files.exists(runScenarioFile));
         Files.createDirectories(outputDirectory);
         ScenarioFile.write(runScenarioFile, scenario);
+        AotCacheWriter.createIfPossible();
         Path workDirectory = Files.createTempDirectory(
                 Files.createDirectories(dataDirectory == null ? outputDirectory : dataDirectory), "cluster-");
         try (LocalRun run =

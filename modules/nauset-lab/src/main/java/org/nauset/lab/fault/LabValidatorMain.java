@@ -8,6 +8,7 @@ import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
 
 /**
@@ -23,6 +24,7 @@ public final class LabValidatorMain {
     }
 
     public static void main(String[] arguments) {
+        LibraryPreloader.startPreloading();
         ValidatorConfig config = ValidatorConfig.read(Path.of(arguments[0]));
         Scenario scenario = ScenarioFile.read(Path.of(arguments[1]));
         FaultClock clock = new FaultClock(scenario);

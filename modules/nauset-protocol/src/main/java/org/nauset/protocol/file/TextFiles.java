@@ -54,7 +54,7 @@ public final class TextFiles {
     }
 
     /** Makes the content and the directory entry of {@code file} durable; each needs its own fsync. */
-    static void syncFile(Path file) {
+    public static void syncFile(Path file) {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         for (Path path : List.of(file, directory)) {
             try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {

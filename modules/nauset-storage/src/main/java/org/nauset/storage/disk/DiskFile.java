@@ -17,6 +17,11 @@ public interface DiskFile extends Closeable {
     /** Returns length bytes from offset in a new array, or fewer if the file ends earlier. */
     Bytes read(long offset, int length) throws IOException;
 
+    /** Like {@link #read}, but the result may be a slice of buffer, which holds at least length bytes. */
+    default Bytes readIntoBuffer(long offset, int length, byte[] buffer) throws IOException {
+        return read(offset, length);
+    }
+
     /** Writes all of content. The caller may reuse its array afterwards, so an implementation must not retain it. */
     void write(long offset, Bytes content) throws IOException;
 

@@ -132,7 +132,11 @@ public final class LocalDisk implements Disk {
 
         @Override
         public Bytes read(long offset, int length) throws IOException {
-            byte[] array = new byte[length];
+            return readIntoBuffer(offset, length, new byte[length]);
+        }
+
+        @Override
+        public Bytes readIntoBuffer(long offset, int length, byte[] array) throws IOException {
             int totalBytes = 0;
             while (totalBytes < length) {
                 int transferBytes = Math.min(length - totalBytes, MAX_TRANSFER_BYTES);

@@ -9,9 +9,19 @@ import org.nauset.storage.disk.DiskFile;
 
 /** Reads and checks the records of one open file. */
 public final class RecordFile implements Closeable {
+    /** Holds about 20 units at the standard load, and fits in the processor's second-level cache. */
+    private static final int SCAN_WINDOW_BYTES = 256 << 10;
+
     private final DiskFile file;
     private final FileKind kind;
     private final long number;
+
+    private byte[] scanBuffer = new byte[0];
+
+    /** The bytes of the file from scanOffset on, as the latest scan read found them. */
+    private Bytes scanWindow = Bytes.EMPTY;
+
+    private long scanOffset;
 
     RecordFile(DiskFile file, FileKind kind, long number) {
         this.file = file;
@@ -32,6 +42,23 @@ public final class RecordFile implements Closeable {
         StoredRecord record =
                 new StoredRecord(Locations.createLocation(number, offset), readBytes(offset, recordBytes));
         return record.encoded().getLength() == recordBytes && record.hasValidChecksum() ? record : null;
+    }
+
+    /**
+     * Like {@link #findRecord}, for reading a whole file in ascending order without allocating its size. The next call
+     * overwrites the record's array.
+     */
+    public @Nullable StoredRecord scanRecord(long offset) throws IOException {
+        long location = Locations.createLocation(number, offset);
+        int recordBytes = StoredRecord.findRecordBytes(location, scanBytes(offset, StoredRecord.HEADER_BYTES));
+        if (recordBytes >= 0) {
+            StoredRecord record = new StoredRecord(location, scanBytes(offset, recordBytes));
+            if (record.encoded().getLength() == recordBytes && record.hasValidChecksum()) {
+                return record;
+            }
+        }
+        // The window may be older than a concurrent write.
+        return findRecord(offset);
     }
 
     public StoredRecord readRecord(long offset) throws IOException {
@@ -81,9 +108,26 @@ public final class RecordFile implements Closeable {
                 Locations.createLocation(number, offset), readBytes(offset, StoredRecord.HEADER_BYTES));
     }
 
+    private Bytes scanBytes(long offset, int length) throws IOException {
+        if (offset < scanOffset || offset + length > scanOffset + scanWindow.getLength()) {
+            int windowBytes = Math.max(length, (int) Math.min(SCAN_WINDOW_BYTES, getSize()));
+            if (scanBuffer.length < windowBytes) {
+                scanBuffer = new byte[Math.max(windowBytes, 2 * scanBuffer.length)];
+            }
+            scanWindow = runRead(offset, () -> file.readIntoBuffer(offset, windowBytes, scanBuffer));
+            scanOffset = offset;
+        }
+        int start = (int) (offset - scanOffset);
+        return scanWindow.slice(start, Math.min(length, scanWindow.getLength() - start));
+    }
+
     private Bytes readBytes(long offset, int length) throws IOException {
+        return runRead(offset, () -> file.read(offset, length));
+    }
+
+    private Bytes runRead(long offset, StoreTasks.DiskQuery<Bytes> read) throws IOException {
         try {
-            return file.read(offset, length);
+            return read.run();
         } catch (ClosedChannelException exception) {
             throw exception;
         } catch (IOException exception) {

@@ -65,6 +65,11 @@ public record StoredRecord(long location, Bytes encoded) {
         return ByteReader.decode(getBody(), bodyReader);
     }
 
+    /** Returns this record in an array of its own. */
+    public StoredRecord copyRecord() {
+        return new StoredRecord(location, Bytes.wrap(encoded.toByteArray()));
+    }
+
     public long getEndLocation() {
         return location + encoded.getLength();
     }

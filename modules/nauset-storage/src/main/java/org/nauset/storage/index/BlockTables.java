@@ -65,6 +65,11 @@ public final class BlockTables {
         catalog.addBlock(row);
     }
 
+    /** Takes the rows of a segment that the catalog already has, until {@link #releaseRows}. */
+    public void addUnindexedTable(SegmentTable table) {
+        unindexedRows.put(table.number(), mapRowsByHeight(table));
+    }
+
     public List<BlockRow> getUnindexedRows(long segment) {
         return List.copyOf(unindexedRows
                 .getOrDefault(segment, Collections.emptyNavigableMap())
@@ -115,6 +120,10 @@ public final class BlockTables {
         } else {
             table = SegmentScan.scanSegment(files, segment).table();
         }
+        return mapRowsByHeight(table);
+    }
+
+    private static NavigableMap<Long, BlockRow> mapRowsByHeight(SegmentTable table) {
         NavigableMap<Long, BlockRow> rows = new TreeMap<>();
         table.blocks().forEach(row -> rows.put(row.height(), row));
         return rows;

@@ -52,6 +52,15 @@ public final class EntryIndex {
         }
     }
 
+    /** Takes a sealed segment without an index file. A lookup that reaches it builds the index. */
+    public void deferIndex(SegmentTable table) {
+        indexes.deferIndex(table);
+    }
+
+    public void buildDeferredIndex() throws IOException {
+        indexes.buildDeferredIndex();
+    }
+
     public void addEntries(long segment, List<Entry> entries) {
         memoryRuns.computeIfAbsent(segment, number -> new MemoryRun()).addEntries(entries);
     }

@@ -1,6 +1,7 @@
 package org.nauset.storage.index;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
@@ -22,6 +23,7 @@ public final class SegmentIndexes {
 
     private final StoreFiles files;
     private final Catalog catalog;
+    private volatile @Nullable SegmentTable deferredTable;
 
     public SegmentIndexes(StoreFiles files, Catalog catalog) {
         this.files = files;
@@ -42,12 +44,28 @@ public final class SegmentIndexes {
         writeIndex(table, run);
     }
 
+    /** The segment's index is built by {@link #buildDeferredIndex} or by the first query of it. */
+    void deferIndex(SegmentTable table) {
+        deferredTable = table;
+    }
+
+    synchronized void buildDeferredIndex() throws IOException {
+        if (deferredTable != null) {
+            rebuildIndex(deferredTable);
+            deferredTable = null;
+        }
+    }
+
     void writeIndex(SegmentTable table, MemoryRun run) throws IOException {
         catalog.setIndexBytes(table.number(), IndexFile.writeIndex(files, table, run));
     }
 
     /** Returns absentResult if the segment is not stored or not indexed yet. */
     <T> T queryIndex(long segment, IndexQuery<T> query, T absentResult) throws IOException {
+        SegmentTable table = deferredTable;
+        if (table != null && table.number() == segment) {
+            buildDeferredIndex();
+        }
         try {
             return catalog.isIndexed(segment) ? runQuery(segment, query) : absentResult;
         } catch (DamageException exception) {

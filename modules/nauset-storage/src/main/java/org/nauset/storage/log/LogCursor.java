@@ -33,12 +33,15 @@ public final class LogCursor implements Closeable {
         if (unwrittenRecord != null) {
             return unwrittenRecord;
         }
-        if (openFile == null || openSegment != Locations.getSegment(location)) {
-            close();
-            openSegment = Locations.getSegment(location);
-            openFile = files.openFile(FileKind.SEGMENT, openSegment);
-        }
-        return openFile.readRecord(Locations.getOffset(location));
+        return openSegmentOf(location).readRecord(Locations.getOffset(location));
+    }
+
+    /** Like {@link #readRecord}, for ascending locations. The next call may overwrite the record's array. */
+    public StoredRecord scanRecord(long location) throws IOException {
+        StoredRecord record = unwrittenRecords.containsKey(location)
+                ? null
+                : openSegmentOf(location).scanRecord(Locations.getOffset(location));
+        return record != null ? record : readRecord(location);
     }
 
     ProtocolParameters getParameters() {
@@ -51,5 +54,14 @@ public final class LogCursor implements Closeable {
             openFile.close();
             openFile = null;
         }
+    }
+
+    private RecordFile openSegmentOf(long location) throws IOException {
+        if (openFile == null || openSegment != Locations.getSegment(location)) {
+            close();
+            openSegment = Locations.getSegment(location);
+            openFile = files.openFile(FileKind.SEGMENT, openSegment);
+        }
+        return openFile;
     }
 }

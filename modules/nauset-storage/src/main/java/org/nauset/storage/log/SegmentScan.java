@@ -35,7 +35,7 @@ public record SegmentScan(
             long offset = SegmentFormat.FIRST_RECORD_OFFSET;
             boolean isSealed = false;
             while (!isSealed) {
-                StoredRecord record = file.findRecord(offset);
+                StoredRecord record = file.scanRecord(offset);
                 if (record == null) {
                     if (offset < syncPoint || !file.isTornAt(offset)) {
                         throw file.createRecordDamage(offset);
@@ -43,8 +43,11 @@ public record SegmentScan(
                     break;
                 }
                 switch (record.getType()) {
-                    case STATE -> state = record.decodeBody(RecordType.STATE, LogState::read);
-                    case SAFETY -> Objects.requireNonNull(state).readSafetyRecord(new ByteReader(record.getBody()));
+                    case STATE -> state = record.copyRecord().decodeBody(RecordType.STATE, LogState::read);
+                    case SAFETY ->
+                        Objects.requireNonNull(state)
+                                .readSafetyRecord(
+                                        new ByteReader(record.copyRecord().getBody()));
                     case UNIT -> maxUnitRound = Math.max(maxUnitRound, UnitRecords.readRound(record));
                     case SEAL -> isSealed = true;
                     default -> blocks.add(BlockRecords.readRow(record));

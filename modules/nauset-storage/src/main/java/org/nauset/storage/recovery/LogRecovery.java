@@ -34,12 +34,16 @@ import org.slf4j.LoggerFactory;
  * step leaves a directory that recovers to the same content.
  */
 public final class LogRecovery {
-    /** @param endLocation where the next record goes */
+    /**
+     * @param endLocation where the next record goes
+     * @param deferredTable the previous segment, if its index remains to be built
+     */
     public record RecoveredLog(
             Catalog catalog,
             LogState state,
             long endLocation,
-            @Nullable Snapshot snapshot) {}
+            @Nullable Snapshot snapshot,
+            @Nullable SegmentTable deferredTable) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
     private static final int REWRITE_BUFFER_BYTES = 1 << 20;
@@ -108,8 +112,7 @@ public final class LogRecovery {
         long endLocation = startSegment(newSegment, state);
         catalog.putSegment(newSegment, Locations.getOffset(endLocation), 0);
         quarantineDamagedSegments();
-        rebuildIndexes();
-        return new RecoveredLog(catalog, state, endLocation, snapshot);
+        return new RecoveredLog(catalog, state, endLocation, snapshot, rebuildIndexes());
     }
 
     private long findLowestSegment() throws IOException {
@@ -247,7 +250,11 @@ public final class LogRecovery {
         files.getDisk().syncDirectory();
     }
 
-    private void rebuildIndexes() throws IOException {
+    /**
+     * Returns the segment that was open, without building its index, which voting does not need. A repair builds every
+     * index, so that it finds all damage.
+     */
+    private @Nullable SegmentTable rebuildIndexes() throws IOException {
         Catalog catalog = log.catalog();
         for (long number :
                 files.listNumbers(FileKind.INDEX).tailSet(catalog.getRetained().firstSegment())) {
@@ -261,8 +268,16 @@ public final class LogRecovery {
             if (catalog.hasSegment(table.number())) {
                 long sizeBytes = table.sizeBytes() + (scan.isSealed() ? 0 : StoredRecord.OVERHEAD_BYTES);
                 catalog.putSegment(table.number(), sizeBytes, 0);
-                indexes.rebuildIndex(new SegmentTable(table.number(), sizeBytes, table.maxUnitRound(), table.blocks()));
+                SegmentTable sealedTable =
+                        new SegmentTable(table.number(), sizeBytes, table.maxUnitRound(), table.blocks());
+                if (!scan.isSealed()
+                        && damageMarkers.isEmpty()
+                        && !table.blocks().isEmpty()) {
+                    return sealedTable;
+                }
+                indexes.rebuildIndex(sealedTable);
             }
         }
+        return null;
     }
 }

@@ -1,0 +1,66 @@
+package org.nauset.cli.jvm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AotCacheTest {
+    private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
+
+    @TempDir
+    Path directory;
+
+    private List<Path> jars;
+
+    @BeforeEach
+    void createJars() throws IOException {
+        jars = List.of(
+                Files.writeString(directory.resolve("b.jar"), "first"),
+                Files.writeString(directory.resolve("A 1.jar"), "second"));
+    }
+
+    @Test
+    void changesTheFileNameWithTheSizeOrModificationTimeOfAJar() throws IOException {
+        AotCache originalCache = locateCache();
+        assertThat(locateCache()).isEqualTo(originalCache);
+
+        Files.setLastModifiedTime(jars.getFirst(), FileTime.fromMillis(0));
+        AotCache touchedCache = locateCache();
+        Files.setLastModifiedTime(Files.writeString(jars.getFirst(), "longer content"), FileTime.fromMillis(0));
+
+        assertThat(List.of(originalCache, touchedCache, locateCache())).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void addsJvmOptionsOnlyIfTheFileExists() throws IOException {
+        AotCache cache = locateCache();
+        assertThat(cache.createJvmOptions()).isEmpty();
+
+        Files.createFile(cache.file());
+
+        assertThat(cache.createJvmOptions()).contains("-XX:AOTCache=" + cache.file());
+    }
+
+    @Test
+    void computesTheSamePathAsTheLauncher() throws IOException, InterruptedException {
+        ProcessBuilder builder = new ProcessBuilder(
+                "bash", "-c", "source ../../scripts/lib/java.sh; find_aot_cache \"$0\"", directory.toString());
+        builder.environment().put("JAVA_HOME", JAVA_HOME.toString());
+        builder.environment().put("NAUSET_AOT_CACHE_DIR", directory.toString());
+        Process process = builder.redirectErrorStream(true).start();
+
+        assertThat(process.getInputStream()).hasContent(locateCache().file().toString());
+        assertThat(process.waitFor()).isZero();
+    }
+
+    private AotCache locateCache() {
+        return AotCache.createForJars(directory, JAVA_HOME, jars);
+    }
+}

@@ -77,7 +77,7 @@ class UnitPayloadBuilderTest {
 
             List<Envelope> merged = UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS);
 
-            assertThat(addedCount).isBetween(13L, offered.size() - 1L);
+            assertThat(addedCount).isBetween(PARAMETERS.maxUnitBytes() / 20_200L, offered.size() - 1L);
             assertThat(merged.stream()
                             .mapToLong(envelope -> envelope.getPayloads().size())
                             .sum())

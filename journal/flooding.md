@@ -1,22 +1,55 @@
 # Flooding
 
-In the `flood` action, 21 of 64 validators fill every unit with validly signed envelopes and send fetch requests without
-pause. All runs: 64 four-core hosts, `atlantic`, 40,000 instructions per second. The target is a p99 of 1.5 s.
+In the `flood` action, f validators fill every unit with validly signed envelopes, and send fetch, block and snapshot requests
+and invented attestations without pause. All runs: four-core hosts, `atlantic`, 40,000 instructions per second. The target is a
+p99 of 1.5 s.
+
+**Decision.** All requesting peers share one serving budget, verifiers that attest nothing are replaced, and a full round is
+8 MiB.
+
+## First attempts, 64 validators
 
 | Design | Result |
 |---|---|
 | A token bucket per peer, refilled by the clock, served on the consensus thread | The cluster stalled for about 100 s. No safety violation. |
-| Only each peer's latest request is kept, and the time spent on it is charged (`FetchServer`) | p99 5.6 s, 3.8 s after the onset, 2,609 instructions refused |
-| The same, with `max_unit_envelopes` 256 in place of 512 | p99 4.5 s, 3.7 s after the onset, 3,679 refused, 60 unfinished after a 10 s drain. Not adopted. |
+| Only each peer's latest request is kept, and the time spent on it is charged | p99 5.6 s, 3.8 s after the onset, 2,609 instructions refused |
+| The same, with `max_unit_envelopes` 256 in place of 512 | p99 4.5 s, 3.7 s after the onset, 3,679 refused |
 
 **The stall.** On a slow host the buckets refilled while the replies were built, so one consensus step took 20 s. With
 exactly q honest validators, the slowest sets the pace of all. The simulator charges no CPU time and could not show it.
 
-**The remaining cost** is, by estimate, the valid payload: 21 x 512 signatures and 5.4 MB per round, which every honest
-validator verifies and stores before it links the unit. Halving the envelope limit was expected to halve it and did not, so
-signatures are not the whole cause.
+**A wrong guess.** The remaining cost was first put down to signatures. The counters of the third run disagree: verification
+used 0.8 cores. An honest validator sent 74 MB/s against 16 without the attack, because each of 21 flooders had a budget of its
+own. The blocks read for them grew the heap, and a collection that copies into untouched pages took up to 850 ms on these hosts.
+Every round waited for whichever validator was paused.
 
-**Rejected.** The lab's flooder repeats envelopes, so skipping known ones would meet the target. An attacker would then sign
-new ones, so the figure would describe the lab and not the system.
+## Second attempts, 22 validators
 
-**Not tried.** Linking a creator's full units only weakly while its recent bytes exceed its share.
+The unit limits scale with 1 / n, so a round holds as much as at 64 validators. Each row is one run of 25 s, and all have these
+three changes, which were not measured one by one:
+
+- `ServingBudget`: indebted peers share one repayment rate, for fetches and for blocks.
+- The search for a request's ancestors examines each slot once, not once per child.
+- [Verifiers that attest nothing](signature-verification.md#shared-verification) leave the ring.
+
+| Round limit: bytes, envelopes | p50, p99, settled p99 (ms) | Worst member (ms) | Mean GC pause (ms) |
+|---|---|---|---|
+| 16 MiB, 32,768 | 999, 1,925, 1,442 | 3,673 | 69 |
+| The same, with ZGC | 1,116, 5,219, 2,221; 414 refused | 8,935 | 0 |
+| 16 MiB, 16,384 | 871, 1,926, 1,545 | 4,947 | 59 |
+| 12 MiB, 16,384 | 730, 1,270, 1,154 | 1,919 | 45 |
+| 8 MiB, 16,384 | 548, 1,378, 762 | 1,728 | 29 |
+
+Bytes matter and the envelope limit does not: at about 45 MB/s from peers, the hosts' networking leaves no idle core, and rounds
+slow until the traffic fits. So only the byte limit was halved. Its cost is that one validator carries at most about 400
+instructions of 300 bytes per round, and a busier one must rely on gateways to spread.
+
+The envelope limit stayed, because halving it made the overload model refuse the standard load in rounds of 140 ms or more.
+
+## Rejected without building
+
+| Option | Reason |
+|---|---|
+| Skip envelopes that are already final | The lab's flooder repeats envelopes. An attacker would sign new ones, so the figure would describe the lab and not the system. |
+| Link a creator only weakly while it exceeds its share | One weak link orders the creator's whole chain, in one large batch. |
+| A limit in bytes per second, from header timestamps | It keeps large units in slow rounds, but a rate low enough for f flooders caps the cluster near 230,000/s, and parent choice would have to judge clocks. |

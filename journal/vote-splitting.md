@@ -106,6 +106,10 @@ The first change alone made one `global` seed much worse: rounds became faster t
 fetched one round per round trip. The fourth costs latency here, where payloads are empty; it is kept to save bandwidth, which
 was not measured.
 
+**Forks.** A claim on a slot also made the variants of a forked unit arrive one per round trip, although each holder has a
+different one. On 64 hosts a single forker stopped receipts for about 2 s. A forker's slot is no longer claimed: with 13 of 40
+validators forking, the simulated p99 of one seed fell from 2,904 to 809 ms (three more seeds: 809 to 1,137 ms).
+
 ## Result at 64 validators
 
 | Fault | `atlantic` | Worst member | `global` | Worst member |

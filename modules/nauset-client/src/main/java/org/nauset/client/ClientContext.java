@@ -52,8 +52,8 @@ public final class ClientContext implements AutoCloseable {
     /** Covers 40 MB/s at a round trip of 100 ms. A fixed window also disables gRPC's bandwidth-probing pings. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
 
-    /** Together they sign faster than the event loop of one gateway sends. They start on first use. */
-    private static final int SIGNING_THREAD_COUNT = 4;
+    /** Together they sign and verify faster than the event loop of one gateway sends. They start on first use. */
+    private static final int WORKER_THREAD_COUNT = 4;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
@@ -70,7 +70,7 @@ public final class ClientContext implements AutoCloseable {
     /** Separate from the handshakes, so that a mass failover delays no receipt. */
     private final ExecutorService pairingExecutor;
 
-    private final ExecutorService signingExecutor;
+    private final ExecutorService workerExecutor;
 
     private volatile @Nullable CheckpointSurvey survey;
 
@@ -93,8 +93,8 @@ public final class ClientContext implements AutoCloseable {
         handshakeExecutor = Executors.newFixedThreadPool(
                 Math.max(2, threadCount), new DefaultThreadFactory("nauset-client-tls", true));
         pairingExecutor = Executors.newFixedThreadPool(2, new DefaultThreadFactory("nauset-client-pairing", true));
-        signingExecutor = Executors.newFixedThreadPool(
-                SIGNING_THREAD_COUNT, new DefaultThreadFactory("nauset-client-signing", true));
+        workerExecutor = Executors.newFixedThreadPool(
+                WORKER_THREAD_COUNT, new DefaultThreadFactory("nauset-client-worker", true));
     }
 
     /** Reads the genesis file, and uses one event loop, which is enough for one gateway. */
@@ -141,8 +141,9 @@ public final class ClientContext implements AutoCloseable {
         return connectionBudget;
     }
 
-    public Executor getSigningExecutor() {
-        return signingExecutor;
+    /** For the signatures and Merkle paths of busy gateways. */
+    public Executor getWorkerExecutor() {
+        return workerExecutor;
     }
 
     /** Verifies off the event loops. The result is already complete if the checkpoint is cached. */
@@ -215,7 +216,7 @@ public final class ClientContext implements AutoCloseable {
         eventLoops.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         handshakeExecutor.shutdown();
         pairingExecutor.shutdown();
-        signingExecutor.shutdownNow();
+        workerExecutor.shutdownNow();
     }
 
     private SslContext createTlsContext(int validatorIndex) {

@@ -10,17 +10,17 @@ import org.nauset.client.ClientContext;
 import org.nauset.protocol.crypto.SigningKey;
 
 /**
- * Signs a gateway's envelopes: a few on its event loop, and many on the context's signing threads. A signature takes
- * most of an instruction's time in the client. Only the event loop uses it. See journal/client-signing.md.
+ * Signs a gateway's envelopes: a few on its event loop, and many on the context's worker threads. A signature takes
+ * half of an instruction's time in the client. Only the event loop uses it. See journal/client-throughput.md.
  */
 final class EnvelopeSigner {
-    /** About 0.6 ms of signing, against which a hand-off between threads is negligible. */
+    /** About 0.4 ms of signing, against which a hand-off between threads is negligible. */
     private static final int TASK_ENVELOPE_COUNT = 24;
 
     private final ClientContext context;
     private final SigningKey key;
     private final EventLoop eventLoop;
-    /** Bounded, like the envelopes at the signing threads, by the gateway's in-flight limit. */
+    /** Bounded, like the envelopes at the worker threads, by the gateway's in-flight limit. */
     private List<PendingEnvelope> unsigned = new ArrayList<>();
 
     private CompletableFuture<Void> lastResult = CompletableFuture.completedFuture(null);
@@ -52,7 +52,7 @@ final class EnvelopeSigner {
         } else {
             List<CompletableFuture<Void>> prerequisites = new ArrayList<>(List.of(lastResult));
             for (List<PendingEnvelope> part : Lists.partition(envelopes, TASK_ENVELOPE_COUNT)) {
-                prerequisites.add(CompletableFuture.runAsync(() -> addSignatures(part), context.getSigningExecutor()));
+                prerequisites.add(CompletableFuture.runAsync(() -> addSignatures(part), context.getWorkerExecutor()));
             }
             lastResult = CompletableFuture.allOf(prerequisites.toArray(CompletableFuture<?>[]::new))
                     .thenRunAsync(() -> signedHandler.accept(envelopes), eventLoop);

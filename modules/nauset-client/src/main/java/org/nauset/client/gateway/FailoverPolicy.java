@@ -22,6 +22,10 @@ final class FailoverPolicy {
     /** An envelope normally becomes final within 7 blocks, however long the rounds take. */
     private static final int LATE_BLOCK_COUNT = 12;
 
+    private static final int LARGE_BACKLOG_COUNT = 1024;
+    /** Small against the shortest timeout. */
+    private static final long SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private final ClientContext context;
     private final Credentials credentials;
     /** After a stall, the receipts that look late may be waiting in the socket buffers until this time. */
@@ -29,6 +33,8 @@ final class FailoverPolicy {
 
     /** The latest creation time of an envelope whose receipt has arrived. */
     private long newestFinalNanos = System.nanoTime();
+
+    private long searchNanos = System.nanoTime();
 
     FailoverPolicy(ClientContext context, Credentials credentials) {
         this.context = context;
@@ -39,6 +45,15 @@ final class FailoverPolicy {
         if (delayNanos > STALL_NANOS) {
             recoveryEndNanos = nowNanos + context.getProgress().getTimeoutNanos() / 2;
         }
+    }
+
+    /** A search for late envelopes can visit all of them, so a large backlog is not searched at every step. */
+    boolean tryStartSearch(int envelopeCount, long nowNanos) {
+        if (envelopeCount > LARGE_BACKLOG_COUNT && nowNanos - searchNanos < SEARCH_INTERVAL_NANOS) {
+            return false;
+        }
+        searchNanos = nowNanos;
+        return true;
     }
 
     /** A resent envelope may have become final through its first copy, so only its creation time is evidence. */

@@ -263,7 +263,9 @@ final class GatewayDriver implements ValidatorLink.Listener {
             return;
         }
         long nowNanos = System.nanoTime();
-        leaveFailedLinks(nowNanos);
+        if (failoverPolicy.tryStartSearch(outbox.getEnvelopes().size(), nowNanos)) {
+            leaveFailedLinks(nowNanos);
+        }
         links.rebalanceLinks(
                 inFlightLimit.isCongested(nowNanos) ? outbox.getEnvelopes().size() : 0, nowNanos);
         links.ensureConnected(nextOrdinal, outbox.getEnvelopes().size(), nowNanos);

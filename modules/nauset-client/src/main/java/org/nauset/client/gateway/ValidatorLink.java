@@ -4,6 +4,8 @@ import io.grpc.ClientCall;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -40,6 +42,9 @@ final class ValidatorLink {
 
     /** A validator that does not answer stops counting against the process's handshake limit after this time. */
     private static final long HANDSHAKE_SLOT_MILLIS = 500;
+
+    /** From this many receipts, about 0.2 ms of hashing, a message is verified on a worker thread. */
+    private static final int WORKER_RECEIPT_COUNT = 32;
 
     private final ClientContext context;
     private final ValidatorConnection connection;
@@ -166,7 +171,7 @@ final class ValidatorLink {
         }
     }
 
-    /** Requests one message at a time, which keeps the order while a checkpoint is verified on another thread. */
+    /** Requests one message at a time, which keeps the order while it is verified on another thread. */
     private final class ReceiptStream {
         private final ClientCall<WatchReceiptsRequest, ReceiptBatch> call;
         private long nextOrdinal;
@@ -186,22 +191,32 @@ final class ValidatorLink {
             if (!equals(receiptStream)) {
                 return;
             }
-            List<Receipt> receipts;
-            try {
-                receipts = ApiMessages.decodeReceipts(batch);
-                receipts.forEach(this::verifyLeaf);
-            } catch (MalformedException exception) {
-                reportInvalidReply(exception);
-                return;
-            }
-            CompletableFuture<Boolean> verdict =
-                    context.verifyCheckpoint(receipts.get(0).checkpoint());
+            Executor executor =
+                    batch.getProofsCount() < WORKER_RECEIPT_COUNT ? Runnable::run : context.getWorkerExecutor();
+            CompletableFuture<List<Receipt>> verdict = CompletableFuture.supplyAsync(
+                            () -> decodeReceipts(batch), executor)
+                    .thenCompose(this::verifyCheckpoint);
+            isVerifying = true;
             if (verdict.isDone()) {
-                handleVerdict(receipts, verdict.join());
+                handleVerdict(verdict);
             } else {
-                isVerifying = true;
-                verdict.thenAcceptAsync(isValid -> handleVerdict(receipts, isValid), eventLoop);
+                verdict.whenComplete((receipts, failure) -> eventLoop.execute(() -> handleVerdict(verdict)));
             }
+        }
+
+        private List<Receipt> decodeReceipts(ReceiptBatch batch) {
+            List<Receipt> receipts = ApiMessages.decodeReceipts(batch);
+            receipts.forEach(this::verifyLeaf);
+            return receipts;
+        }
+
+        private CompletableFuture<List<Receipt>> verifyCheckpoint(List<Receipt> receipts) {
+            return context.verifyCheckpoint(receipts.get(0).checkpoint()).thenApply(isValid -> {
+                if (!isValid) {
+                    throw new MalformedException("the checkpoint's signature is invalid");
+                }
+                return receipts;
+            });
         }
 
         private void verifyLeaf(Receipt receipt) {
@@ -214,13 +229,19 @@ final class ValidatorLink {
             nextOrdinal++;
         }
 
-        private void handleVerdict(List<Receipt> receipts, boolean isValid) {
+        private void handleVerdict(CompletableFuture<List<Receipt>> verdict) {
             isVerifying = false;
             if (!equals(receiptStream)) {
                 return;
             }
-            if (!isValid) {
-                reportInvalidReply(new MalformedException("the checkpoint's signature is invalid"));
+            List<Receipt> receipts;
+            try {
+                receipts = verdict.join();
+            } catch (CompletionException exception) {
+                if (!(exception.getCause() instanceof MalformedException cause)) {
+                    throw exception;
+                }
+                reportInvalidReply(cause);
                 return;
             }
             deliveryNanos = System.nanoTime();

@@ -97,6 +97,20 @@ class GatewayTest {
         receipts.forEach(cluster.getContext().getVerifier()::verifyReceipt);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ALTER_CONTENT", "FORGE_CHECKPOINT"})
+    void rejectsALargeInvalidBatchOfReceipts(Behavior behavior) {
+        cluster.getValidator(0).setBehavior(behavior);
+        cluster.setMaxBlockEnvelopes(0);
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE);
+        List<Submission> submissions = FakeCluster.submitPayloads(gateway, 0, 200);
+        FakeCluster.waitUntil(() -> cluster.getValidator(0).getEnvelopeCount() > 0);
+        cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
+        FakeCluster.assertAllFinal(submissions);
+        assertOrdinals(0, 200);
+        receipts.forEach(cluster.getContext().getVerifier()::verifyReceipt);
+    }
+
     /** The honest validator joins the race as a copy, not as the active link, in two runs of three. */
     @RepeatedTest(3)
     void resendsWhatTheWinnerOfARaceRefused() {

@@ -2,6 +2,7 @@ package org.nauset.consensus;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.ReplicatedState;
@@ -343,6 +344,10 @@ public final class ConsensusCore {
         @Override
         public void handleCertifiedBlock(CertifiedBlock block, Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes) {
             ports.blockListener().handleCertifiedBlock(block);
+            block.batch().stream()
+                    .map(unit -> graph.findUnit(unit.reference()))
+                    .filter(Objects::nonNull)
+                    .forEach(AdmittedUnit::markCertified);
             ownEnvelopes.completeUnits(block.batch(), ownOutcomes);
         }
 

@@ -14,6 +14,7 @@ public final class AdmittedUnit {
     private final long location;
     private final int payloadBytes;
     private final int envelopeCount;
+    private boolean isCertified;
 
     AdmittedUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
         signedHeader = unit.unit().signedHeader();
@@ -50,5 +51,14 @@ public final class AdmittedUnit {
 
     public int getEnvelopeCount() {
         return envelopeCount;
+    }
+
+    /** True if the unit is known to be in a certified block. Being ordered here does not imply it. */
+    public boolean isCertified() {
+        return isCertified;
+    }
+
+    public void markCertified() {
+        isCertified = true;
     }
 }

@@ -53,7 +53,10 @@ public final class UnitGraph {
         if (units.getCreatorCount(reference.round()) >= genesis.getQuorumSize()) {
             quorumRound = Math.max(quorumRound, reference.round());
         }
-        if (!history.isOrdered(reference)) {
+        if (history.isOrdered(reference)) {
+            // Only a certified block orders a unit before its admission.
+            unit.markCertified();
+        } else {
             cacheUnit(unit, verifiedUnit);
             if (unit.getEnvelopeCount() > 0) {
                 unorderedUnitsWithPayload.add(unit);
@@ -79,10 +82,6 @@ public final class UnitGraph {
     /** True if a child of reference need not wait for it. A unit that is ordered but not certified is admitted. */
     public boolean isSatisfied(UnitReference reference) {
         return reference.round() < getFloor() || findUnit(reference) != null || history.isOrdered(reference);
-    }
-
-    public boolean isOrdered(UnitReference reference) {
-        return history.isOrdered(reference);
     }
 
     public boolean isCached(AdmittedUnit unit) {

@@ -38,7 +38,7 @@ public final class FetchServer {
     private static final int LOG_READ_COST_FACTOR = 4;
     /** What a millisecond of serving costs: one peer gets at most 1% of the thread, and all together 8%. */
     private static final long MILLISECOND_COST_BYTES = 100 * PEER_BYTES_PER_MILLISECOND;
-    /** A peer that lacks ordered units this far below the certified height gets them as blocks instead. */
+    /** A peer that lacks units of certified blocks this far below the certified height gets the blocks instead. */
     private static final int ORDERED_ROUND_COUNT = 32;
 
     private final int validatorCount;
@@ -128,8 +128,8 @@ public final class FetchServer {
                     continue;
                 }
                 visitedSlots.set(slotIndex, graph.countUnits(reference.round(), creator) == 1);
-                boolean isInOldBlock = reference.round() < graph.getCertifiedHeight() - ORDERED_ROUND_COUNT
-                        && graph.isOrdered(reference);
+                boolean isInOldBlock =
+                        reference.round() < graph.getCertifiedHeight() - ORDERED_ROUND_COUNT && parent.isCertified();
                 if (!isInOldBlock && ancestors.putIfAbsent(reference, parent) == null) {
                     stack.push(parent);
                 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,9 @@ import picocli.CommandLine.Option;
         })
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 public final class LoadCommand implements Callable<Integer> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LoadCommand.class);
+    /** Picocli loads every command class, and a static logger would fix the log level before another command sets it. */
+    private static final Supplier<Logger> LOGGER = () -> LoggerFactory.getLogger(LoadCommand.class);
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
     /** Instructions that validators accepted before the gateways stopped become final within this time. */
@@ -128,7 +131,7 @@ public final class LoadCommand implements Callable<Integer> {
             if (unconnectedCount == 0) {
                 System.out.println("ready");
             } else {
-                LOGGER.warn("The warm-up starts with unconnectedCount={} gateways", unconnectedCount);
+                LOGGER.get().warn("The warm-up starts with unconnectedCount={} gateways", unconnectedCount);
             }
             return startMillis;
         }
@@ -173,7 +176,7 @@ public final class LoadCommand implements Callable<Integer> {
                         try {
                             statuses.add(client.getStatus(validatorIndex));
                         } catch (ClientException exception) {
-                            LOGGER.debug("No status: {}", exception.getMessage());
+                            LOGGER.get().debug("No status: {}", exception.getMessage());
                         }
                     }));
         }

@@ -164,6 +164,34 @@ class StarvationTest {
         assertThat(computeLagRounds(cluster)).isLessThanOrEqualTo(2);
     }
 
+    @Test
+    void oldUnitOfAnUncertifiedBlockIsServed() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        long lateRound = cluster.pauseRounds() + 1;
+        Predicate<ScriptedCluster.Delivery> isLateUnit = delivery -> delivery.message() instanceof UnitMessage message
+                && message.unit().getHeader().creator() == 3
+                && message.unit().getHeader().round() == lateRound;
+        cluster.dropDeliveries(isLateUnit);
+        cluster.resumeRounds();
+        cluster.limitRounds(3, lateRound);
+        cluster.waitForHeight(lateRound + 40);
+
+        // Validators 0 and 1 order the unit, but its block needs the share of validator 2, which lacks it.
+        Predicate<ScriptedCluster.Delivery> isWithheld = delivery -> delivery.sender() == 3
+                && (delivery.message() instanceof CheckpointShare
+                        || delivery.message().getType().isBulk());
+        cluster.dropDeliveries(isWithheld.or(isLateUnit.and(delivery -> delivery.recipient() == 2)));
+        cluster.waitUntil(
+                "the late unit", () -> cluster.getStatus(0).newestRounds().get(3) == lateRound);
+        cluster.resumeRounds();
+        cluster.runFor(3000);
+        assertThat(cluster.getStatus(0).decidedHeight())
+                .isGreaterThan(cluster.getStatus(0).certifiedHeight() + 10);
+
+        cluster.dropDeliveries(isWithheld);
+        cluster.waitForIdenticalBlocks(10);
+    }
+
     private static long computeLagRounds(ScriptedCluster cluster) {
         return cluster.getStatus(0).quorumRound() - cluster.getStatus(2).quorumRound();
     }

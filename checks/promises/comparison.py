@@ -4,7 +4,7 @@ import json
 import math
 import random
 import subprocess
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from reduction import Violations
@@ -13,6 +13,7 @@ LYING_ACTIONS = set("fork fork_bomb withhold split_votes censor forge bad_shares
 STOPPING_ACTIONS = set("kill pause power_loss disk_wipe disk_rollback".split())
 OUTAGE_ACTIONS = STOPPING_ACTIONS | {"disk_full", "partition", "one_way_partition"}
 MAX_P99_MILLIS = 3000
+WINDOW_SECONDS = 10
 MAX_HEAP_BYTES = 1 << 30
 # A restarted validator has this long to vote again.
 REJOIN_SECONDS = 10
@@ -126,20 +127,49 @@ def check_signatures(records, violations):
     return len(checkpoints)
 
 
-def compute_quorum_p99_millis(scenario, shards):
-    """Returns the p99 over the seconds after warm-up that a quorum outlasts by the latency limit, or None."""
-    counts = Counter()
-    for shard in shards.values():
-        for second_text, buckets in shard["latencies"].items():
-            seconds = int(second_text) - scenario["load"].get("warmup_seconds", 0)
-            if seconds >= 0 and all(has_quorum(scenario, seconds + i) for i in range(2 + MAX_P99_MILLIS // 1000)):
-                counts.update({int(millis): count for millis, count in buckets.items()})
-    remaining_count = 0.99 * sum(counts.values())
-    for millis in sorted(counts):
-        remaining_count -= counts[millis]
+def compute_p99_millis(counts_by_millis):
+    remaining_count = 0.99 * sum(counts_by_millis.values())
+    for millis in sorted(counts_by_millis):
+        remaining_count -= counts_by_millis[millis]
         if remaining_count <= 0:
             return millis
     return None
+
+
+def select_quorum_seconds(scenario):
+    """Returns the seconds after warm-up that a quorum outlasts by the latency limit, from the start of the warm-up."""
+    load = scenario["load"]
+    return [
+        seconds + load.get("warmup_seconds", 0)
+        for seconds in range(math.ceil(load["duration_seconds"]))
+        if all(has_quorum(scenario, seconds + i) for i in range(2 + MAX_P99_MILLIS // 1000))
+    ]
+
+
+def check_latency(scenario, shards, checks_latency, violations):
+    """Returns the figures of the seconds with a quorum. A refusal in them counts as later than the limit."""
+    counts = Counter()
+    counts_by_window = defaultdict(Counter)
+    refusal_count = 0
+    quorum_seconds = select_quorum_seconds(scenario)
+    for shard in shards.values():
+        for seconds in quorum_seconds:
+            buckets = {int(millis): count for millis, count in shard["latencies"].get(str(seconds), {}).items()}
+            counts.update(buckets)
+            counts_by_window[seconds // WINDOW_SECONDS].update(buckets)
+            refusal_count += shard["refusal_counts_by_second"].get(str(seconds), 0)
+    late_count = refusal_count + sum(count for millis, count in counts.items() if millis > MAX_P99_MILLIS)
+    offered_count = refusal_count + sum(counts.values())
+    if checks_latency and late_count > 0.01 * offered_count:
+        message = f"{late_count} of {offered_count} were refused or took over {MAX_P99_MILLIS} ms; expected at most 1%"
+        violations.add_violation("latency", message)
+    window_p99_millis = [compute_p99_millis(window) for window in counts_by_window.values() if window]
+    return {
+        "quorum_seconds": len(quorum_seconds),
+        "quorum_p99_ms": compute_p99_millis(counts),
+        "quorum_worst_window_p99_ms": max(window_p99_millis, default=None),
+        "quorum_refusal_count": refusal_count,
+    }
 
 
 def check_samples(scenario, samples_by_validator, violations):
@@ -152,8 +182,11 @@ def check_samples(scenario, samples_by_validator, violations):
         message = f"muted={sorted(muted)}; expected all of forkers={sorted(forkers)} and only liars={sorted(liars)}"
         violations.add_violation("muting", message)
     heap_bytes = max((int(row["heap_after_gc_bytes"] or 0) for row in rows), default=0)
-    if not 0 < heap_bytes <= MAX_HEAP_BYTES:
-        violations.add_violation("bounded_heap", f"heap_after_gc_bytes={heap_bytes}; expected 1 to {MAX_HEAP_BYTES}")
+    if not rows:
+        violations.add_violation("complete_record", "no honest validator has a sample")
+    # 0 means that no collection ran: everything fit in the first young generation, which is below the limit.
+    if heap_bytes > MAX_HEAP_BYTES:
+        violations.add_violation("bounded_heap", f"heap_after_gc_bytes={heap_bytes}; expected at most {MAX_HEAP_BYTES}")
     return sorted(muted), heap_bytes
 
 
@@ -170,9 +203,6 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         if order["validator_index"] in select_expected_validators(scenario):
             check_receipts(shards, name, order, violations)
     muted_validators, heap_bytes = check_samples(scenario, samples_by_validator, violations)
-    p99_millis = compute_quorum_p99_millis(scenario, shards)
-    if checks_latency and p99_millis is not None and p99_millis > MAX_P99_MILLIS:
-        violations.add_violation("latency", f"quorum_p99_ms={p99_millis}; expected at most {MAX_P99_MILLIS}")
     return {
         "submission_count": sum(shard["submission_count"] for shard in shards.values()),
         "receipt_count": sum(gateway["count"] for shard in shards.values() for gateway in shard["gateways"].values()),
@@ -181,7 +211,7 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         "block_count": check_blocks(records, violations),
         "rehashed_entry_count": sum(order["whole_entry_count"] for order in orders.values()),
         "signature_count": check_signatures(records, violations),
-        "quorum_p99_ms": p99_millis,
+        **check_latency(scenario, shards, checks_latency, violations),
         "muted_validators": muted_validators,
         "max_heap_bytes": heap_bytes,
         "violations": {rule: {"promise": PROMISE_BY_RULE[rule]} | found for rule, found in violations.rules.items()},

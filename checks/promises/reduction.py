@@ -122,6 +122,7 @@ class GatewayReducer(Reducer):
         self.headers = []
         self.open_submissions = defaultdict(dict)
         self.refusal_counts = Counter()
+        self.refusal_counts_by_second = Counter()
         self.submission_count = 0
         # By the second of the scheduled send: receipt count by latency bucket.
         self.latencies = defaultdict(Counter)
@@ -133,8 +134,10 @@ class GatewayReducer(Reducer):
         self.checkpoints.append(b64decode(text))
         self.headers.append(wire.decode_header(self.checkpoints[-1]))
 
-    def read_refuse(self, _time_micros, _gateway_index, error_code):
+    def read_refuse(self, time_micros, _gateway_index, error_code):
         self.refusal_counts[error_code] += 1
+        if error_code != "GATEWAY_STOPPED":
+            self.refusal_counts_by_second[int(time_micros) // 1_000_000] += 1
 
     def read_submit(self, time_micros, gateway_text, sequence_text, payload):
         gateway_index, sequence = int(gateway_text), int(sequence_text)
@@ -174,6 +177,7 @@ class GatewayReducer(Reducer):
         return summary | {
             "submission_count": self.submission_count,
             "refusal_counts": self.refusal_counts,
+            "refusal_counts_by_second": self.refusal_counts_by_second,
             "latencies": self.latencies,
         }
 

@@ -41,4 +41,6 @@ def run_scenario(name, seed, output_directory, base_port, checks_latency):
         verdict["violations"]["lab_run"] = f"exit_code={exit_code}; see {output_directory / 'lab.log'}"
     if name == "overload" and "OVERLOADED" not in verdict["refusal_counts"]:
         verdict["violations"]["coverage"] = "nothing was refused, so the scenario caused no overload"
+    if name == "overload" and verdict["max_heap_bytes"] == 0:
+        verdict["violations"]["heap_coverage"] = "max_heap_bytes=0; expected at least one collection under overload"
     return verdict

@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +48,6 @@ import picocli.CommandLine.Option;
         })
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 public final class LoadCommand implements Callable<Integer> {
-    /** Picocli loads every command class, and a static logger would fix the log level before another command sets it. */
-    private static final Supplier<Logger> LOGGER = () -> LoggerFactory.getLogger(LoadCommand.class);
-
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
     /** Instructions that validators accepted before the gateways stopped become final within this time. */
@@ -131,7 +127,7 @@ public final class LoadCommand implements Callable<Integer> {
             if (unconnectedCount == 0) {
                 System.out.println("ready");
             } else {
-                LOGGER.get().warn("The warm-up starts with unconnectedCount={} gateways", unconnectedCount);
+                getLogger().warn("The warm-up starts with unconnectedCount={} gateways", unconnectedCount);
             }
             return startMillis;
         }
@@ -176,12 +172,17 @@ public final class LoadCommand implements Callable<Integer> {
                         try {
                             statuses.add(client.getStatus(validatorIndex));
                         } catch (ClientException exception) {
-                            LOGGER.get().debug("No status: {}", exception.getMessage());
+                            getLogger().debug("No status: {}", exception.getMessage());
                         }
                     }));
         }
         return statuses.stream()
                 .filter(status -> status.getMissingBlockHeight() == 0)
                 .max(Comparator.comparingLong(ValidatorStatus::getNextPosition));
+    }
+
+    /** Picocli loads every command class, and a static logger would fix the log level before another command sets it. */
+    private static Logger getLogger() {
+        return LoggerFactory.getLogger(LoadCommand.class);
     }
 }

@@ -59,6 +59,15 @@ public final class UnitPayloadBuilder {
         return true;
     }
 
+    /** The used fraction of the scarcest limit: bytes, envelopes or instructions. */
+    public double computeFillFraction() {
+        return Math.max(
+                (double) unitBytes / parameters.maxUnitBytes(),
+                Math.max(
+                        (double) runs.size() / parameters.maxUnitEnvelopes(),
+                        (double) instructionCount / parameters.maxUnitInstructions()));
+    }
+
     public Bytes encodePayload() {
         return UnitPayload.encode(
                 runs.stream().map(run -> Envelope.mergeEnvelopes(run.parts)).toList());

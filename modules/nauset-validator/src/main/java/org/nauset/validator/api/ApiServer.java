@@ -49,7 +49,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         CONNECTION_LOGGER.setLevel(Level.SEVERE);
     }
 
-    private final BlockFeed feed = new BlockFeed();
+    private final BlockFeed feed;
     private final RefusalCounter refusals = new RefusalCounter();
     private final ConnectionTable connections;
     private final NausetService service;
@@ -92,6 +92,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
             ConnectionTable connections,
             BufferBudget bufferBudget) {
         this.connections = connections;
+        feed = new BlockFeed(context.submissionQueue()::recordFinalEntries);
         service = new NausetService(context, feed);
         ChannelFactory<ServerChannel> channelFactory = new ReflectiveChannelFactory<>(channelType);
         server = NettyServerBuilder.forAddress(listenAddress)

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,16 @@ final class BlockFeed implements AutoCloseable {
     private final Map<Digest, List<ReceiptStream>> receiptStreams = new ConcurrentHashMap<>();
 
     private final Set<EntryStream> entryStreams = ConcurrentHashMap.newKeySet();
+    private final Consumer<List<Entry>> usageRecorder;
     private volatile @Nullable CertifiedBlock newestBlock;
 
     /** Used only by the feed thread. The first block always counts as a jump, since replayed blocks are not reported. */
     private long distributedHeight = -1;
+
+    /** @param usageRecorder receives each block's entries on the feed thread */
+    BlockFeed(Consumer<List<Entry>> usageRecorder) {
+        this.usageRecorder = usageRecorder;
+    }
 
     void publishBlock(CertifiedBlock block) {
         newestBlock = block;
@@ -124,6 +131,7 @@ final class BlockFeed implements AutoCloseable {
         }
         distributedHeight = block.getHeight();
         entryStreams.forEach(EntryStream::requestStep);
+        usageRecorder.accept(block.entries());
     }
 
     /** Each list holds a gateway's entries from its first watched one to the end of the block, without a gap. */

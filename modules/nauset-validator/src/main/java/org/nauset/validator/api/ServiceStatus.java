@@ -15,6 +15,9 @@ public record ServiceStatus(
     /** Ten idle rounds: a cluster with a quorum makes a checkpoint in every round. */
     private static final long CHECKPOINT_TIMEOUT_MILLIS = 5_000;
 
+    /** A validator that keeps up is at most about three blocks behind the cluster. */
+    private static final int MAX_LAG_BLOCK_COUNT = 5;
+
     private static final int RETRY_DELAY_MILLIS = 1_000;
 
     static ApiError createUnavailableError(String message) {
@@ -34,6 +37,18 @@ public record ServiceStatus(
                             + CHECKPOINT_TIMEOUT_MILLIS + ", so this validator may be cut off from a quorum");
         }
         return null;
+    }
+
+    /**
+     * Returns an error if this validator is behind the cluster. Its queue is then full for a reason of its own, so a
+     * gateway should move to another validator rather than limit its application.
+     */
+    @Nullable
+    ApiError findLagError() {
+        return core.clusterHeight() - core.certifiedHeight() <= MAX_LAG_BLOCK_COUNT
+                ? null
+                : createUnavailableError("the queue is full at certifiedHeight=" + core.certifiedHeight()
+                        + ", behind clusterHeight=" + core.clusterHeight());
     }
 
     /** Returns why submissions are refused, or null if they are not. */

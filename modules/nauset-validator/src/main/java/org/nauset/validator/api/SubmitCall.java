@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.EnvelopeOutcome;
@@ -173,7 +174,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         return switch (context.submissionQueue()
                 .submitEnvelope(envelope, session.caller().memberIndex(), context.clients()::verifyEnvelope, this)) {
             case ACCEPTED, DUPLICATE -> null;
-            case OVERLOADED -> OVERLOADED_ERROR;
+            case OVERLOADED -> Objects.requireNonNullElse(context.getStatus().findLagError(), OVERLOADED_ERROR);
             case BAD_SIGNATURE -> {
                 session.connection().recordBadSignature();
                 yield createBadSignatureError();

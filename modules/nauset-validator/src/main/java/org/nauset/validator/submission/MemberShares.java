@@ -5,25 +5,46 @@ import java.util.Arrays;
 /**
  * Divides this validator's units among members by weighted, self-clocked fair queueing. Not thread-safe.
  *
- * <p>The validator's own member has nearly absolute priority. Each member is thereby sure of one validator's capacity,
- * which is its equal share of the cluster's, however many validators the others spread their load over.
+ * <p>A member's weight falls as its use of the whole cluster rises. A member within its share therefore precedes the
+ * heavy ones at every validator, however many validators those spread their load over, and also while its own is down.
  */
 final class MemberShares {
+    /** Keeps each member at its own validator, which is an equal share of the cluster, among members of equal use. */
+    private static final double OWN_WEIGHT_FACTOR = 32;
+
+    /** A member has the lowest weight, 1, from this multiple of the mean rate on. */
+    private static final double HEAVY_RELATIVE_RATE = 1.5;
+
+    /** The weight is 8 at the mean rate and 64 at half of it. A steeper function would make the rates oscillate. */
+    private static final double DOUBLINGS_PER_MEAN_RATE = 6;
+
+    /** The one unit that takes a member's backlog after a stall must not count as its lasting demand. */
+    private static final double AVERAGED_UNIT_COUNT = 8;
+
     private final int ownIndex;
-    /** The others have weight 1, so together they can take at most a fifth from the own member. */
-    private final int ownWeight;
-
+    private final double[] weights;
     private final long[] queuedCosts;
-    private final long[] lastUnitCosts;
-    private final long[] virtualFinishTimes;
-    private long virtualTime;
+    /** The mean cost that each member has in a unit. */
+    private final double[] meanUnitCosts;
 
-    MemberShares(int memberCount, int ownIndex) {
+    private final double[] virtualFinishTimes;
+    private double virtualTime;
+
+    MemberShares(int memberCount, int ownIndex, ClusterUsage usage) {
         this.ownIndex = ownIndex;
-        ownWeight = 4 * memberCount;
+        weights = new double[memberCount];
         queuedCosts = new long[memberCount];
-        lastUnitCosts = new long[memberCount];
-        virtualFinishTimes = new long[memberCount];
+        meanUnitCosts = new double[memberCount];
+        virtualFinishTimes = new double[memberCount];
+        updateWeights(usage);
+    }
+
+    void updateWeights(ClusterUsage usage) {
+        for (int index = 0; index < weights.length; index++) {
+            double unusedShare = Math.max(0, HEAVY_RELATIVE_RATE - usage.computeRelativeRate(index));
+            weights[index] =
+                    Math.pow(2, DOUBLINGS_PER_MEAN_RATE * unusedShare) * (index == ownIndex ? OWN_WEIGHT_FACTOR : 1);
+        }
     }
 
     long getQueuedCost(int memberIndex) {
@@ -32,21 +53,21 @@ final class MemberShares {
 
     /** Whether an envelope would be taken within unitCount units, if the others keep up their current use. */
     boolean hasRoom(int memberIndex, int cost, long unitCost, double unitCount) {
-        long precedingCost = queuedCosts[memberIndex] + cost;
-        long level = Math.ceilDiv(precedingCost, getWeight(memberIndex));
+        double precedingCost = queuedCosts[memberIndex] + cost;
+        double level = precedingCost / weights[memberIndex];
         for (int index = 0; index < queuedCosts.length; index++) {
             if (index != memberIndex) {
-                long demand = Math.max(queuedCosts[index], (long) (unitCount * lastUnitCosts[index]));
-                precedingCost += Math.min(demand, level * getWeight(index));
+                double demand = Math.max((double) queuedCosts[index], unitCount * meanUnitCosts[index]);
+                precedingCost += Math.min(demand, level * weights[index]);
             }
         }
         return precedingCost <= unitCount * unitCost;
     }
 
     /** Returns the virtual finish time of a new envelope. Units take envelopes in that order. */
-    long assignFinishTime(int memberIndex, int cost) {
+    double assignFinishTime(int memberIndex, int cost) {
         virtualFinishTimes[memberIndex] =
-                Math.max(virtualTime, virtualFinishTimes[memberIndex]) + Math.ceilDiv(cost, getWeight(memberIndex));
+                Math.max(virtualTime, virtualFinishTimes[memberIndex]) + cost / weights[memberIndex];
         return virtualFinishTimes[memberIndex];
     }
 
@@ -55,16 +76,12 @@ final class MemberShares {
     }
 
     void startUnit() {
-        Arrays.fill(lastUnitCosts, 0);
+        Arrays.setAll(meanUnitCosts, index -> meanUnitCosts[index] * (1 - 1 / AVERAGED_UNIT_COUNT));
     }
 
     void recordTaken(Submission submission) {
         queuedCosts[submission.memberIndex] -= submission.cost;
-        lastUnitCosts[submission.memberIndex] += submission.cost;
+        meanUnitCosts[submission.memberIndex] += submission.cost / AVERAGED_UNIT_COUNT;
         virtualTime = Math.max(virtualTime, submission.getVirtualFinishTime());
-    }
-
-    private int getWeight(int memberIndex) {
-        return memberIndex == ownIndex ? ownWeight : 1;
     }
 }

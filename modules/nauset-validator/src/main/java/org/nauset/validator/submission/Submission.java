@@ -14,7 +14,7 @@ final class Submission implements Comparable<Submission> {
     final int cost;
     final long acceptedMillis;
 
-    private final long virtualFinishTime;
+    private final double virtualFinishTime;
     private final long arrivalIndex;
     private final List<OutcomeListener> listeners = new ArrayList<>(1);
 
@@ -23,7 +23,7 @@ final class Submission implements Comparable<Submission> {
             int memberIndex,
             int cost,
             long acceptedMillis,
-            long virtualFinishTime,
+            double virtualFinishTime,
             long arrivalIndex) {
         this.envelope = envelope;
         this.memberIndex = memberIndex;
@@ -33,7 +33,7 @@ final class Submission implements Comparable<Submission> {
         this.arrivalIndex = arrivalIndex;
     }
 
-    long getVirtualFinishTime() {
+    double getVirtualFinishTime() {
         return virtualFinishTime;
     }
 
@@ -52,7 +52,7 @@ final class Submission implements Comparable<Submission> {
 
     @Override
     public int compareTo(Submission other) {
-        int result = Long.compare(virtualFinishTime, other.virtualFinishTime);
+        int result = Double.compare(virtualFinishTime, other.virtualFinishTime);
         return result != 0 ? result : Long.compare(arrivalIndex, other.arrivalIndex);
     }
 }

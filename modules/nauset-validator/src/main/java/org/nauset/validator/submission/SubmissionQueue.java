@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
@@ -24,7 +25,7 @@ import org.nauset.protocol.unit.UnitPayloadBuilder;
  *
  * <p>An envelope's cost is its share of the scarcest per-unit limit (bytes, signatures or instructions), scaled to
  * bytes. A {@link UnitBudget} bounds the cost of each unit, {@link MemberShares} divides it among members in their
- * arrival order, and an envelope is refused if it would wait for more than about a second.
+ * arrival order, and an envelope is refused if it would wait for more than 1.5 s, or less under overload.
  */
 public final class SubmissionQueue implements EnvelopeQueue {
     /** One or two rounds: by then a unit has taken envelopes from the queue. */
@@ -35,18 +36,23 @@ public final class SubmissionQueue implements EnvelopeQueue {
 
     private static final long MAX_OUTSTANDING_COST = 128 << 20;
 
+    /** Counted per entry beside its payload: its leaf, and its part of an envelope. */
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+
     private record OwnUnit(List<Submission> submissions, UnitBudget.Sample sample) {}
 
     private final ProtocolParameters parameters;
     private final Clock clock;
     private final Runnable wakeUpCallback;
     private final LongConsumer latencyRecorder;
+    private final int memberCount;
     private final int signatureCost;
     private final int instructionCost;
     private final long maxOutstandingCost;
 
     // The monitor of this object guards all state below. No callback runs under it.
     private final UnitBudget unitBudget;
+    private final ClusterUsage usage;
     private final MemberShares shares;
     private final PriorityQueue<Submission> queued = new PriorityQueue<>();
     private final IdentityHashMap<List<Envelope>, OwnUnit> inFlight = new IdentityHashMap<>();
@@ -75,7 +81,9 @@ public final class SubmissionQueue implements EnvelopeQueue {
         instructionCost = parameters.maxUnitBytes() / parameters.maxUnitInstructions();
         maxOutstandingCost = Math.min(MAX_OUTSTANDING_COST, MAX_OUTSTANDING_UNIT_COUNT * parameters.maxUnitBytes());
         unitBudget = new UnitBudget(parameters.maxUnitBytes());
-        shares = new MemberShares(genesis.getValidatorCount(), validatorIndex);
+        memberCount = genesis.getValidatorCount();
+        usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
+        shares = new MemberShares(memberCount, validatorIndex, usage);
     }
 
     /**
@@ -115,6 +123,20 @@ public final class SubmissionQueue implements EnvelopeQueue {
         return AdmissionResult.ACCEPTED;
     }
 
+    /** Records the entries of the newest certified block, from which the members' weights follow. */
+    public void recordFinalEntries(List<Entry> entries) {
+        long[] bytesByMember = new long[memberCount];
+        for (Entry entry : entries) {
+            bytesByMember[entry.memberIndex()] +=
+                    ENTRY_OVERHEAD_BYTES + entry.payload().getLength();
+        }
+        synchronized (this) {
+            usage.recordBlock(bytesByMember, clock.getMonotonicMillis());
+            shares.updateWeights(usage);
+            unitBudget.setClusterRate(usage.getTotalRate());
+        }
+    }
+
     @Override
     public synchronized boolean isEmpty() {
         return queued.isEmpty();
@@ -126,16 +148,13 @@ public final class SubmissionQueue implements EnvelopeQueue {
         List<Envelope> envelopes = new ArrayList<>();
         UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
         long nowMillis = clock.getMonotonicMillis();
-        long unitCost = unitBudget.computeUnitCost(nowMillis);
-        // Merged envelopes need less than their cost, so with a full budget only the genesis limits apply.
-        long costBudget = unitCost < parameters.maxUnitBytes() ? unitCost : Long.MAX_VALUE;
+        unitBudget.startRound(nowMillis);
         shares.startUnit();
-        while (!queued.isEmpty() && costBudget > 0) {
+        while (!queued.isEmpty() && unit.computeFillFraction() < unitBudget.getFraction()) {
             Submission next = queued.element();
             if (!unit.addEnvelope(next.envelope)) {
                 break;
             }
-            costBudget -= next.cost;
             submissions.add(queued.remove());
             envelopes.add(next.envelope);
             shares.recordTaken(next);
@@ -217,9 +236,8 @@ public final class SubmissionQueue implements EnvelopeQueue {
         }
         // A busy gateway must not keep the other gateways of its member out, so each may queue one envelope beyond the
         // member's share. That delays only this member, and at most by as many full units again.
-        long unitCost = unitBudget.computeUnitCost(clock.getMonotonicMillis());
         double unitCount = unitBudget.computeQueueUnitCount();
-        return shares.hasRoom(memberIndex, cost, unitCost, unitCount)
+        return shares.hasRoom(memberIndex, cost, unitBudget.getCost(), unitCount)
                 || (!queuedCountsByGateway.containsKey(gatewayId)
                         && shares.getQueuedCost(memberIndex) < 2 * unitCount * parameters.maxUnitBytes());
     }

@@ -6,10 +6,11 @@ import java.util.Deque;
 /**
  * The cost that one own unit may carry. Not thread-safe.
  *
- * <p>The genesis limits bound a round, but a cluster with slow processors needs seconds for a full one. So the budget
- * settles at a function of the latency from a unit's creation to its checkpoint: a full unit up to FULL_LATENCY_MILLIS,
- * and half as much for each HALVING_MILLIS above that. Every validator sees about the same latency, so all have about
- * the same budget, whatever their own load. See journal/overload-control.md.
+ * <p>The genesis limits bound a round, but a cluster with slow processors needs seconds for a full one. The budget is the
+ * lower of two: that of a {@link RoundController}, and one for a backlog behind the rounds, such as unchecked signatures.
+ * The latter settles at a function of the latency from a unit's creation to its checkpoint: a full unit up to
+ * FULL_LATENCY_MILLIS, and half as much for each HALVING_MILLIS above that. Every validator sees about the same rounds
+ * and latency, so all have about the same budget, whatever their own load. See journal/overload-control.md.
  */
 final class UnitBudget {
     /** About the highest mean latency at which p99 is 3 s. Below it, faults or distance may be the cause. */
@@ -19,21 +20,13 @@ final class UnitBudget {
     /** Latency is proportional to the budget under overload, which gives a loop gain of about 9; this is 1 / (1 + 9). */
     private static final double STEP_FRACTION = 0.1;
     /** 1/256 of a full unit. */
-    private static final double MAX_HALVING_COUNT = 8;
+    static final double MAX_HALVING_COUNT = 8;
 
-    /** A sudden overload delays the completions that would report it, so an overdue unit also reduces the budget. */
-    private static final long MIN_OVERDUE_MILLIS = 1_500;
-
-    private static final int OVERDUE_DIVISOR = 8;
-
-    /** How long an accepted envelope may have to wait for a unit while the budget is full. Covers a stall of 1 s. */
-    private static final double MAX_WAIT_MILLIS = 1_000;
+    /** How long an accepted envelope may have to wait for a unit while the budget is full. Covers a stall of 1 s and a slow round. */
+    private static final double MAX_WAIT_MILLIS = 1_500;
 
     /** With less, a queue could be empty at the next unit although its gateways have a backlog. */
     private static final double MIN_QUEUE_UNIT_COUNT = 1.5;
-
-    /** The shortest default round interval. */
-    private static final double MIN_ROUND_MILLIS = 50;
 
     /** A unit with envelopes, and the budget at its creation. */
     record Sample(long unitIndex, long createdMillis, double halvingCount) {}
@@ -42,38 +35,43 @@ final class UnitBudget {
     /** The units after the newest completed one, oldest first; a subset of those that the queue has in flight. */
     private final Deque<Sample> openSamples = new ArrayDeque<>();
 
-    private long cost;
+    private final RoundController rounds = new RoundController();
     private long unitCount;
+    private long roundStartMillis;
     private double halvingCount;
-    private long latencyMillis;
-    private double roundMillis = MIN_ROUND_MILLIS;
+    /** Of a full unit. */
+    private double fraction = 1;
 
     UnitBudget(int fullCost) {
         this.fullCost = fullCost;
-        cost = fullCost;
+    }
+
+    double getFraction() {
+        return fraction;
     }
 
     long getCost() {
-        return cost;
+        return (long) Math.ceil(fullCost * fraction);
     }
 
-    /** The budget of a unit that is created now. */
-    long computeUnitCost(long nowMillis) {
-        boolean isOverdue = !openSamples.isEmpty()
-                && nowMillis - openSamples.getFirst().createdMillis() > Math.max(MIN_OVERDUE_MILLIS, 2 * latencyMillis);
-        return Math.ceilDiv(getCost(), isOverdue ? OVERDUE_DIVISOR : 1);
-    }
-
-    /** How many units of the current budget may be queued. */
+    /** How many units of the current budget may be queued. A reduced budget shows overload, so the queue is shorter. */
     double computeQueueUnitCount() {
-        return Math.max(
-                MIN_QUEUE_UNIT_COUNT, MAX_WAIT_MILLIS * getCost() / fullCost / Math.max(MIN_ROUND_MILLIS, roundMillis));
+        return Math.max(MIN_QUEUE_UNIT_COUNT, MAX_WAIT_MILLIS * fraction * fraction / rounds.getMeanRoundMillis());
+    }
+
+    void setClusterRate(double bytesPerSecond) {
+        rounds.setClusterRate(bytesPerSecond);
+    }
+
+    /** Call before each own unit. */
+    void startRound(long nowMillis) {
+        // Without an open unit, the time since the previous one may be the idle round interval.
+        rounds.recordRound(openSamples.isEmpty() ? 0 : nowMillis - roundStartMillis);
+        roundStartMillis = nowMillis;
+        updateFraction();
     }
 
     Sample recordCreation(long nowMillis) {
-        if (!openSamples.isEmpty()) {
-            roundMillis += (nowMillis - openSamples.getLast().createdMillis() - roundMillis) / 16;
-        }
         Sample sample = new Sample(unitCount++, nowMillis, halvingCount);
         openSamples.add(sample);
         return sample;
@@ -82,13 +80,13 @@ final class UnitBudget {
     /** Steps from the budget that caused this latency, so the delay of the feedback causes no overshoot. */
     void recordCompletion(Sample sample, long nowMillis) {
         if (removeSamplesThrough(sample)) {
-            latencyMillis = nowMillis - sample.createdMillis();
+            long latencyMillis = nowMillis - sample.createdMillis();
             double settledCount = (latencyMillis - FULL_LATENCY_MILLIS) / HALVING_MILLIS;
             halvingCount = Math.clamp(
                     sample.halvingCount() + STEP_FRACTION * (settledCount - sample.halvingCount()),
                     0,
                     MAX_HALVING_COUNT);
-            cost = (long) Math.ceil(fullCost / Math.pow(2, halvingCount));
+            updateFraction();
         }
     }
 
@@ -99,5 +97,9 @@ final class UnitBudget {
             openSamples.removeFirst();
         }
         return openSamples.size() < previousCount;
+    }
+
+    private void updateFraction() {
+        fraction = Math.pow(0.5, Math.max(halvingCount, rounds.getHalvingCount()));
     }
 }

@@ -3,26 +3,25 @@ package org.nauset.validator.submission;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
  * A queueing model of a cluster around real submission queues: a round lasts as long as the network or the processing
- * of its envelopes takes, and a unit is final a fixed number of rounds after its creation. Like the client
- * library, a flow retries what a validator refuses, and refuses its arrivals once that has gone on for GRACE_MILLIS.
+ * of its envelopes takes, and a unit is final a fixed number of rounds after its creation. Nothing is retried, so every
+ * refusal by a validator counts.
  */
 final class ClusterModel {
     static final int VALIDATOR_COUNT = 16;
 
-    private static final int GRACE_MILLIS = 1_200;
     private static final Genesis GENESIS =
             DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, new Random(1)).genesis();
 
@@ -32,12 +31,6 @@ final class ClusterModel {
     /** @param refusedCounts by member */
     record Result(double finalizedPerSecond, long p99Millis, List<Long> refusedCounts) {}
 
-    private static final class Backlog {
-        int envelopeCount;
-        long emptyMillis;
-    }
-
-    private final IdentityHashMap<Flow, Backlog> backlogs = new IdentityHashMap<>();
     private final int finalityRoundCount;
     private final ManualClock clock = new ManualClock();
     private final TestEnvelopes envelopes = new TestEnvelopes();
@@ -69,7 +62,12 @@ final class ClusterModel {
             submitArrivals(flows, Math.max(networkMillis, 1000 * envelopeCount / capacityPerSecond));
             if (unitsByRound.size() == finalityRoundCount) {
                 List<List<Envelope>> units = unitsByRound.remove();
+                List<Entry> entries = units.stream()
+                        .flatMap(List::stream)
+                        .map(TestEnvelopes::createEntry)
+                        .toList();
                 for (int index = 0; index < VALIDATOR_COUNT; index++) {
+                    queues.get(index).recordFinalEntries(entries);
                     queues.get(index)
                             .completeEnvelopes(
                                     units.get(index),
@@ -89,32 +87,18 @@ final class ClusterModel {
             clock.advanceTime(1);
             for (Flow flow : flows) {
                 int arrivalCount = (int) (flow.ratePerSecond() / 1000 + random.nextDouble());
-                submitBacklog(flow, arrivalCount);
+                submitEnvelopes(flow, arrivalCount);
             }
         }
     }
 
-    private void submitBacklog(Flow flow, int arrivalCount) {
-        Backlog backlog = backlogs.computeIfAbsent(flow, _ -> new Backlog());
-        if (backlog.envelopeCount == 0) {
-            backlog.emptyMillis = clock.getMonotonicMillis();
-        }
-        backlog.envelopeCount += arrivalCount;
-        SubmissionQueue queue = queues.get(flow.validatorIndex());
-        while (backlog.envelopeCount > 0
-                && queue.submitEnvelope(
-                                envelopes.createEnvelope(flow.memberIndex(), 0, 1, 0),
-                                flow.memberIndex(),
-                                _ -> true,
-                                (_, _) -> {})
-                        == AdmissionResult.ACCEPTED) {
-            backlog.envelopeCount--;
-        }
-        if (clock.getMonotonicMillis() - backlog.emptyMillis > GRACE_MILLIS) {
-            // The client library keeps what it has signed; a quarter of a second of arrivals stands for that.
-            int refusedCount = Math.clamp(backlog.envelopeCount - (long) (flow.ratePerSecond() / 4), 0, arrivalCount);
-            backlog.envelopeCount -= refusedCount;
-            refusedCounts[flow.memberIndex()] += refusedCount;
+    private void submitEnvelopes(Flow flow, int envelopeCount) {
+        for (int index = 0; index < envelopeCount; index++) {
+            Envelope envelope = envelopes.createEnvelope(flow.memberIndex(), 0, 1, 0);
+            if (queues.get(flow.validatorIndex()).submitEnvelope(envelope, flow.memberIndex(), _ -> true, (_, _) -> {})
+                    != AdmissionResult.ACCEPTED) {
+                refusedCounts[flow.memberIndex()]++;
+            }
         }
     }
 }

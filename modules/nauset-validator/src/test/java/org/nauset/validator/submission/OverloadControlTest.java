@@ -58,9 +58,9 @@ final class OverloadControlTest {
         Result onset = model.runLoad(flows, 60, 0, 30);
         Result steady = model.runLoad(flows, 60, 0, 30);
         assertThat(onset.finalizedPerSecond()).isGreaterThan(0.9 * capacity);
-        assertThat(onset.p99Millis()).isLessThan(12_000);
+        assertThat(onset.p99Millis()).isLessThan(8_000);
         assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * capacity);
-        assertThat(steady.p99Millis()).isLessThan(4_500);
+        assertThat(steady.p99Millis()).isLessThan(3_000);
         assertThat(steady.refusedCounts().get(0)).isZero();
         assertThat(steady.refusedCounts().get(15)).isZero();
 
@@ -68,6 +68,31 @@ final class OverloadControlTest {
         assertThat(model.runLoad(createZipfFlows(capacity / 2, 11), 60, 1_000, 5)
                         .refusedCounts())
                 .containsOnly(0L);
+    }
+
+    @Test
+    void sparesLightMemberAtTheValidatorOfAHeavyOne() {
+        // Member 15 offers half of an equal share, through validator 0, because its own validator is down.
+        List<Flow> flows = new ArrayList<>(List.of(new Flow(15, 0, 20_000 / 32.0)));
+        IntStream.range(0, 8).forEach(member -> flows.add(new Flow(member, member, 3.0 * 20_000 / 8)));
+        ClusterModel model = new ClusterModel(20_000, 6);
+        model.runLoad(flows, 60, 0, 20);
+        Result steady = model.runLoad(flows, 60, 0, 20);
+        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * 20_000);
+        assertThat(steady.refusedCounts().get(15)).isZero();
+    }
+
+    @Test
+    void shortensRoundsOfAFastClusterBeforeTheyReachTheGenesisLimits() {
+        List<Flow> flows = IntStream.range(0, 16)
+                .mapToObj(member -> new Flow(member, member, 1.5 * 140_000 / 16))
+                .toList();
+        ClusterModel model = new ClusterModel(140_000, 6);
+        model.runLoad(flows, 60, 0, 12);
+        Result steady = model.runLoad(flows, 60, 0, 5);
+        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * 140_000);
+        // With full units a round takes 234 ms, and the queue 1.5 s.
+        assertThat(steady.p99Millis()).isLessThan(2_300);
     }
 
     /** Member m sends in proportion to 1 / (m + 1), to two validators. */

@@ -2,6 +2,7 @@ package org.nauset.validator.submission;
 
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -12,6 +13,7 @@ import org.nauset.protocol.envelope.Envelope;
 /** Creates envelopes whose signatures are distinct but not valid; the queue leaves verification to its caller. */
 final class TestEnvelopes implements SigningKey {
     private static final SigningContext CONTEXT = new SigningContext(Digest.ZERO, 0);
+    private static final Bytes PAYLOAD = Bytes.wrap(new byte[300]);
 
     private long signatureCount;
 
@@ -25,6 +27,11 @@ final class TestEnvelopes implements SigningKey {
                 new Digest(memberIndex, 0, 0, 0),
                 sequence,
                 Collections.nCopies(payloadCount, Bytes.wrap(new byte[payloadBytes])));
+    }
+
+    /** Stands for an instruction of 300 bytes, whatever the envelope holds. */
+    static Entry createEntry(Envelope envelope) {
+        return new Entry(0, EntryKind.INSTRUCTION, getMemberIndex(envelope), envelope.getClientId(), 0, 0, PAYLOAD);
     }
 
     static int getMemberIndex(Envelope envelope) {

@@ -1,0 +1,38 @@
+package org.nauset.validator.submission;
+
+import java.util.Arrays;
+
+/**
+ * Each member's recent rate of final entries in the whole cluster, in bytes per second. Every validator derives it from
+ * the same certified blocks, so all agree on who exceeds its share without exchanging messages. Not thread-safe.
+ */
+final class ClusterUsage {
+    /** Several times the finality latency under overload; with less, the weights that follow the rates oscillate. */
+    private static final double TIME_CONSTANT_SECONDS = 4;
+
+    private final double[] memberRates;
+    private double totalRate;
+    private long updateMillis;
+
+    ClusterUsage(int memberCount, long nowMillis) {
+        memberRates = new double[memberCount];
+        updateMillis = nowMillis;
+    }
+
+    void recordBlock(long[] bytesByMember, long nowMillis) {
+        double decayFactor = Math.exp((updateMillis - nowMillis) / 1000.0 / TIME_CONSTANT_SECONDS);
+        updateMillis = nowMillis;
+        Arrays.setAll(
+                memberRates, index -> memberRates[index] * decayFactor + bytesByMember[index] / TIME_CONSTANT_SECONDS);
+        totalRate = Arrays.stream(memberRates).sum();
+    }
+
+    double getTotalRate() {
+        return totalRate;
+    }
+
+    /** The member's rate divided by the mean of all members' rates; 0 in an idle cluster. */
+    double computeRelativeRate(int memberIndex) {
+        return totalRate < 1 ? 0 : memberRates[memberIndex] * memberRates.length / totalRate;
+    }
+}

@@ -19,10 +19,6 @@
       <artifactId>nauset-protocol</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.nauset</groupId>
       <artifactId>nauset-protocol</artifactId>
       <version>${project.version}</version>

@@ -1,8 +1,6 @@
 package org.nauset.consensus.ledger;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.protocol.block.Entry;
@@ -13,13 +11,9 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.ClientIdentity;
-import org.roaringbitmap.RoaringBitmap;
 
 /** The state of one gateway or reader. The consensus thread writes it; the public methods are thread-safe. */
 public final class ClientRecord {
-    /** Final sequence numbers relative to the lowest open one; endOffset is exclusive. */
-    private record Run(int firstOffset, int endOffset) {}
-
     private final Digest id;
     private final ClientIdentity identity;
     private final SignatureSchemes schemes;
@@ -27,8 +21,8 @@ public final class ClientRecord {
     private volatile boolean isRevoked;
     private volatile long nextOrdinal;
     private volatile long lowestOpenSequence;
-    /** The low 32 bits of the final sequence numbers above lowestOpenSequence; the window is far smaller than 2^32. */
-    private @Nullable RoaringBitmap finalSequences;
+    /** The final sequence numbers above lowestOpenSequence. Null while there is none, as for most gateways. */
+    private @Nullable SequenceRuns finalSequences;
 
     ClientRecord(ClientIdentity identity, SignatureSchemes schemes) {
         id = identity.computeId();
@@ -67,14 +61,26 @@ public final class ClientRecord {
         return lowestOpenSequence;
     }
 
-    /** Accepts any sequence number. The monitor of this object excludes changes to finalSequences. */
+    /** The monitor of this object excludes changes to finalSequences. */
     public synchronized boolean isSequenceFinal(long sequence) {
-        return sequence - lowestOpenSequence <= Integer.MAX_VALUE && isFinal(sequence);
+        return isFinal(sequence);
     }
 
-    /** sequence must be less than a window above the lowest open one. */
     boolean isFinal(long sequence) {
-        return sequence < lowestOpenSequence || (finalSequences != null && finalSequences.contains((int) sequence));
+        return sequence < lowestOpenSequence
+                || (sequence > lowestOpenSequence
+                        && finalSequences != null
+                        && finalSequences.containsSequence(sequence));
+    }
+
+    /** The number of ranges of open sequence numbers that have a final one above them. */
+    int getGapCount() {
+        return finalSequences == null ? 0 : finalSequences.getRunCount();
+    }
+
+    /** Whether making this open sequence number final would add a gap. */
+    boolean wouldAddGap(long sequence) {
+        return sequence != lowestOpenSequence && !isFinal(sequence - 1) && !isFinal(sequence + 1);
     }
 
     void applyEntry(Entry entry) {
@@ -90,25 +96,17 @@ public final class ClientRecord {
         }
     }
 
-    /** Writes the final sequence numbers as runs. Each run costs its gateway an envelope, whatever the gaps. */
+    /** Writes the final sequence numbers as runs, relative to the lowest open one. */
     void writeState(ByteWriter writer) {
         long base = lowestOpenSequence;
-        List<Run> runs = new ArrayList<>();
-        if (finalSequences != null) {
-            finalSequences.stream()
-                    .map(lowBits -> lowBits - (int) base)
-                    .sorted()
-                    .forEachOrdered(offset -> {
-                        boolean isAdjacent = !runs.isEmpty() && runs.getLast().endOffset() == offset;
-                        runs.add(new Run(isAdjacent ? runs.removeLast().firstOffset() : offset, offset + 1));
-                    });
-        }
+        List<SequenceRuns.Range> runs = finalSequences == null ? List.of() : finalSequences.listRanges();
         writer.writeBoolean(isRevoked)
                 .writeLong(nextOrdinal)
                 .writeLong(base)
                 .writeList(
                         runs,
-                        (run, output) -> output.writeInt(run.firstOffset()).writeInt(run.endOffset()));
+                        (run, output) -> output.writeInt((int) (run.firstSequence() - base))
+                                .writeInt((int) (run.endSequence() - base)));
     }
 
     synchronized void readState(ByteReader reader, int sequenceWindow) {
@@ -122,27 +120,25 @@ public final class ClientRecord {
             long firstOffset =
                     MalformedException.checkRange("firstOffset", reader.readInt(), endOffset + 1, sequenceWindow);
             endOffset = MalformedException.checkRange("endOffset", reader.readInt(), firstOffset + 1, sequenceWindow);
-            LongStream.range(base + firstOffset, base + endOffset).forEach(this::markFinal);
+            addFinalRange(base + firstOffset, base + endOffset);
         }
     }
 
     private synchronized void markFinal(long sequence) {
         if (sequence != lowestOpenSequence) {
-            if (finalSequences == null) {
-                finalSequences = new RoaringBitmap();
-            }
-            finalSequences.add((int) sequence);
-            return;
+            addFinalRange(sequence, sequence + 1);
+        } else if (finalSequences == null) {
+            lowestOpenSequence = sequence + 1;
+        } else {
+            lowestOpenSequence = finalSequences.removeRun(sequence + 1);
+            finalSequences = finalSequences.getRunCount() == 0 ? null : finalSequences;
         }
-        long nextSequence = sequence + 1;
-        if (finalSequences != null) {
-            while (finalSequences.checkedRemove((int) nextSequence)) {
-                nextSequence++;
-            }
-            if (finalSequences.isEmpty()) {
-                finalSequences = null;
-            }
+    }
+
+    private void addFinalRange(long firstSequence, long endSequence) {
+        if (finalSequences == null) {
+            finalSequences = new SequenceRuns();
         }
-        lowestOpenSequence = nextSequence;
+        finalSequences.addRange(firstSequence, endSequence);
     }
 }

@@ -1,11 +1,13 @@
 package org.nauset.consensus.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
@@ -24,7 +26,14 @@ public final class ClientRegistry {
     private final int[] gatewayCounts;
     private final int[] readerCounts;
 
-    ClientRegistry(ClusterContext cluster) {
+    /** The sum of the sequence gaps of each member's gateways. */
+    private final int[] gapCounts;
+
+    private final int maxGapsPerMember;
+
+    ClientRegistry(ClusterContext cluster, int maxGapsPerMember) {
+        this.maxGapsPerMember = maxGapsPerMember;
+        gapCounts = new int[cluster.getValidatorCount()];
         this.cluster = cluster;
         gatewayCounts = new int[cluster.getValidatorCount()];
         readerCounts = new int[cluster.getValidatorCount()];
@@ -66,6 +75,18 @@ public final class ClientRegistry {
                 >= cluster.getParameters().getMaxClientsPerMember(identity.role());
     }
 
+    /** One gateway may have a quarter of its member's gaps, so that it cannot make the others wait. */
+    boolean hasRoomForGap(ClientRecord gateway) {
+        return gateway.getGapCount() < maxGapsPerMember / 4
+                && gapCounts[gateway.getIdentity().memberIndex()] < maxGapsPerMember;
+    }
+
+    void applyEntry(ClientRecord client, Entry entry) {
+        int previousGapCount = client.getGapCount();
+        client.applyEntry(entry);
+        gapCounts[client.getIdentity().memberIndex()] += client.getGapCount() - previousGapCount;
+    }
+
     /** Returns the identity's record, which it creates if there is none. */
     ClientRecord registerClient(ClientIdentity identity) {
         ClientRecord created = new ClientRecord(identity, cluster.getSchemes());
@@ -88,10 +109,13 @@ public final class ClientRegistry {
     /** The snapshot is of a later state, so it starts with the records that exist here. */
     void readSnapshot(ByteReader reader) {
         int recordCount = reader.readCount("clientCount", Integer.MAX_VALUE);
+        Arrays.fill(gapCounts, 0);
         for (int index = 0; index < recordCount; index++) {
             ClientIdentity identity = ClientIdentity.read(reader);
             MalformedException.checkRange("memberIndex", identity.memberIndex(), 0, gatewayCounts.length - 1L);
-            registerClient(identity).readState(reader, cluster.getParameters().sequenceWindow());
+            ClientRecord client = registerClient(identity);
+            client.readState(reader, cluster.getParameters().sequenceWindow());
+            gapCounts[identity.memberIndex()] += client.getGapCount();
         }
     }
 

@@ -18,12 +18,22 @@ public final class Ledger {
         void addEntry(int payloadIndex, Entry entry);
     }
 
+    /**
+     * The sequence gaps of all gateways, divided equally among members. A gap takes about 90 bytes of heap and 8 of a
+     * snapshot, so together they take at most 95 MB and 8 MiB. Every validator must use the same value.
+     */
+    private static final int MAX_GAP_COUNT = 1 << 20;
+
     private final ClientRegistry registry;
     private final int sequenceWindow;
     private long nextPosition;
 
     public Ledger(ClusterContext cluster) {
-        registry = new ClientRegistry(cluster);
+        this(cluster, MAX_GAP_COUNT / cluster.getValidatorCount());
+    }
+
+    Ledger(ClusterContext cluster, int maxGapsPerMember) {
+        registry = new ClientRegistry(cluster, maxGapsPerMember);
         sequenceWindow = cluster.getParameters().sequenceWindow();
     }
 
@@ -65,7 +75,7 @@ public final class Ledger {
             throw new IllegalStateException("certified entry at position=" + entry.position() + " of clientId="
                     + entry.clientId() + " does not follow the local state at position=" + nextPosition);
         }
-        client.applyEntry(entry);
+        registry.applyEntry(client, entry);
         nextPosition++;
     }
 
@@ -93,6 +103,9 @@ public final class Ledger {
             if (!gateway.isFinal(sequence)) {
                 if (envelope.isOrdered() && gap != 0) {
                     return EnvelopeOutcome.OUT_OF_ORDER;
+                }
+                if (!registry.hasRoomForGap(gateway) && gateway.wouldAddGap(sequence)) {
+                    return EnvelopeOutcome.BEYOND_WINDOW;
                 }
                 appendEntry(envelope, index, gateway, sink);
             }
@@ -126,7 +139,7 @@ public final class Ledger {
                 client.getNextOrdinal(),
                 envelope.getFirstSequence() + payloadIndex,
                 envelope.getPayloads().get(payloadIndex));
-        client.applyEntry(entry);
+        registry.applyEntry(client, entry);
         sink.addEntry(payloadIndex, entry);
     }
 }

@@ -5,28 +5,23 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.protocol.envelope.Envelope;
 
 /** Lets the active lies rewrite each unit's content, and tells the real queue at once that its envelopes are done. */
-final class LyingEnvelopeQueue implements EnvelopeQueue {
-    private final EnvelopeQueue queue;
+final class LyingEnvelopeQueue extends ForwardingEnvelopeQueue {
     private final Supplier<List<Lie>> activeLies;
 
     LyingEnvelopeQueue(EnvelopeQueue queue, Supplier<List<Lie>> activeLies) {
-        this.queue = queue;
+        super(queue);
         this.activeLies = activeLies;
     }
 
     @Override
-    public boolean isEmpty() {
-        return queue.isEmpty();
-    }
-
-    @Override
     public List<Envelope> takeEnvelopes() {
-        List<Envelope> envelopes = queue.takeEnvelopes();
+        List<Envelope> envelopes = super.takeEnvelopes();
         if (!envelopes.isEmpty()) {
-            queue.completeEnvelopes(envelopes, Collections.nCopies(envelopes.size(), EnvelopeOutcome.UNKNOWN));
+            super.completeEnvelopes(envelopes, Collections.nCopies(envelopes.size(), EnvelopeOutcome.UNKNOWN));
         }
         for (Lie lie : activeLies.get()) {
             envelopes = lie.rewriteEnvelopes(envelopes);

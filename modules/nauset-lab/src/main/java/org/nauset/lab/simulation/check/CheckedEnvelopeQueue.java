@@ -5,30 +5,25 @@ import java.util.Deque;
 import java.util.List;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.protocol.envelope.Envelope;
 
 /** Detects a core that forgets the envelopes of one unit while it keeps requeueing those of later units. */
 @SuppressWarnings("ReferenceEquality") // EnvelopeQueue identifies a unit's envelopes by the list object.
-public final class CheckedEnvelopeQueue implements EnvelopeQueue {
-    private final EnvelopeQueue queue;
+public final class CheckedEnvelopeQueue extends ForwardingEnvelopeQueue {
     private final int validatorIndex;
     /** In the order of their units' rounds. */
     private final Deque<List<Envelope>> takenLists = new ArrayDeque<>();
 
     public CheckedEnvelopeQueue(EnvelopeQueue queue, int validatorIndex) {
-        this.queue = queue;
+        super(queue);
         this.validatorIndex = validatorIndex;
     }
 
     @Override
-    public boolean isEmpty() {
-        return queue.isEmpty();
-    }
-
-    @Override
     public List<Envelope> takeEnvelopes() {
-        List<Envelope> envelopes = queue.takeEnvelopes();
+        List<Envelope> envelopes = super.takeEnvelopes();
         if (!envelopes.isEmpty()) {
             takenLists.addLast(envelopes);
         }
@@ -43,12 +38,12 @@ public final class CheckedEnvelopeQueue implements EnvelopeQueue {
                     "returned_envelopes",
                     "validator=" + validatorIndex + " requeued a unit's envelopes while an earlier unit's are open");
         }
-        queue.requeueEnvelopes(envelopes);
+        super.requeueEnvelopes(envelopes);
     }
 
     @Override
     public void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes) {
         takenLists.removeIf(taken -> taken == envelopes);
-        queue.completeEnvelopes(envelopes, outcomes);
+        super.completeEnvelopes(envelopes, outcomes);
     }
 }

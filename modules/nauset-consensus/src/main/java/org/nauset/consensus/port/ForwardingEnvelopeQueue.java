@@ -1,0 +1,33 @@
+package org.nauset.consensus.port;
+
+import java.util.List;
+import org.nauset.protocol.envelope.Envelope;
+
+/** The base of a decorator: it forwards every call to another queue. */
+public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
+    private final EnvelopeQueue queue;
+
+    protected ForwardingEnvelopeQueue(EnvelopeQueue queue) {
+        this.queue = queue;
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    @Override
+    public List<Envelope> takeEnvelopes() {
+        return queue.takeEnvelopes();
+    }
+
+    @Override
+    public void requeueEnvelopes(List<Envelope> envelopes) {
+        queue.requeueEnvelopes(envelopes);
+    }
+
+    @Override
+    public void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes) {
+        queue.completeEnvelopes(envelopes, outcomes);
+    }
+}

@@ -39,6 +39,9 @@ final class GatewayDriver implements ValidatorLink.Listener {
 
     private static final long STALL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** An event loop that is this late cannot keep up with the application, and does not see validators' refusals. */
+    private static final long MAX_FLUSH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private record Request(PendingInstruction instruction, boolean isCancellation) {}
 
     private final ClientContext context;
@@ -60,6 +63,9 @@ final class GatewayDriver implements ValidatorLink.Listener {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     /** Bounded by the in-flight limit. Guarded by this; non-empty exactly while a flush is scheduled. */
     private List<Request> requests = new ArrayList<>();
+
+    /** Guarded by this. */
+    private long firstRequestNanos;
 
     private final long firstOrdinal;
     private long nextOrdinal;
@@ -101,8 +107,13 @@ final class GatewayDriver implements ValidatorLink.Listener {
         synchronized (this) {
             requests.add(new Request(instruction, isCancellation));
             if (requests.size() > 1) {
+                if (System.nanoTime() - firstRequestNanos > MAX_FLUSH_DELAY_NANOS) {
+                    // The flush sets the limit again.
+                    table.setLimit(0);
+                }
                 return;
             }
+            firstRequestNanos = System.nanoTime();
         }
         long intervalNanos =
                 settings.maxEnvelopeInstructions() > 1 ? BATCHING_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS;
@@ -216,6 +227,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
 
     private ValidatorLink openLink(int validatorIndex) {
         ValidatorLink link = new ValidatorLink(context, credentials, validatorIndex, eventLoop, this);
+        link.getWindow().setInitialSize(inFlightLimit.computeInitialWindow(System.nanoTime()));
         if (!connectionFuture.isDone()) {
             link.getConnection().runWhenConnected(() -> connectionFuture.complete(null));
         }

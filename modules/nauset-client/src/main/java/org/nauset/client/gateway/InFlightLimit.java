@@ -15,6 +15,13 @@ final class InFlightLimit {
      */
     private static final double GRACE_BACKLOG_SECONDS = 4;
 
+    /** There is no limit after this time without a refusal. A {@link SendWindow} has grown 256-fold by then. */
+    private static final long RESET_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** While other validators refuse the gateway, a new one first gets this many seconds of the rate of receipts. */
+    private static final double INITIAL_WINDOW_SECONDS = 2;
+
+    private static final double MIN_INITIAL_WINDOW = 16;
     private static final double RATE_TIME_CONSTANT_SECONDS = 4;
     /** Covers two failovers at the highest normal latency, so that only a cluster without a quorum reaches it. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -30,7 +37,7 @@ final class InFlightLimit {
     private long receiptNanos;
 
     InFlightLimit(long nowNanos) {
-        lastRefusalNanos = nowNanos - 2 * SendWindow.RESET_NANOS;
+        lastRefusalNanos = nowNanos - RESET_NANOS;
         firstRefusalNanos = lastRefusalNanos;
         receiptNanos = nowNanos;
         completionRate = new RateEstimator(RATE_TIME_CONSTANT_SECONDS, nowNanos);
@@ -60,6 +67,13 @@ final class InFlightLimit {
         return isRefused(nowNanos) && lastRefusalNanos - firstRefusalNanos >= GRACE_NANOS;
     }
 
+    /** The size of a new link's window, in envelopes. An unlimited one would lift the gateway's limit too. */
+    double computeInitialWindow(long nowNanos) {
+        return isRefused(nowNanos)
+                ? Math.max(MIN_INITIAL_WINDOW, completionRate.getRate(nowNanos) * INITIAL_WINDOW_SECONDS)
+                : Double.POSITIVE_INFINITY;
+    }
+
     /** @param oldestAgeNanos of the oldest open envelope; 0 if there is none */
     int computeLimit(LinkSet links, long oldestAgeNanos, long nowNanos) {
         if (oldestAgeNanos > STALL_NANOS && !hasReceiptSince(nowNanos - STALL_NANOS)) {
@@ -74,6 +88,6 @@ final class InFlightLimit {
     }
 
     private boolean isRefused(long nowNanos) {
-        return nowNanos - lastRefusalNanos < 2 * SendWindow.RESET_NANOS;
+        return nowNanos - lastRefusalNanos < RESET_NANOS;
     }
 }

@@ -14,8 +14,10 @@ final class SendWindow {
     /** Bounds the effect of a dishonest retry delay. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The window is unlimited again after this time without a refusal. */
-    static final long RESET_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** After this time without a refusal the window starts to double. A jump to no limit would resend a whole backlog. */
+    private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final double DOUBLING_NANOS = 250e6;
     /** Under sustained overload, one envelope in five is then refused once. */
     private static final double GROWTH_PER_RECEIPT = 0.25;
 
@@ -36,9 +38,15 @@ final class SendWindow {
         return !isDraining && nowNanos - pauseEndNanos >= 0 && outstandingCount < getSize(nowNanos);
     }
 
-    /** In envelopes; infinite unless the validator has refused one recently. */
+    /** In envelopes; very large or infinite unless the validator has refused one recently. */
     double getSize(long nowNanos) {
-        return nowNanos - pauseEndNanos > RESET_NANOS ? Double.POSITIVE_INFINITY : size;
+        long growthNanos = nowNanos - pauseEndNanos - HOLD_NANOS;
+        return growthNanos <= 0 || Double.isInfinite(size) ? size : size * Math.pow(2, growthNanos / DOUBLING_NANOS);
+    }
+
+    /** Sets the size of a new link's window, which may be infinite. */
+    void setInitialSize(double initialSize) {
+        size = initialSize;
     }
 
     void addOutstanding(int delta) {

@@ -52,6 +52,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     private final BlockFeed feed;
     private final RefusalCounter refusals = new RefusalCounter();
     private final ConnectionTable connections;
+    private final BufferBudget bufferBudget;
     private final NausetService service;
     private final Server server;
 
@@ -92,6 +93,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
             ConnectionTable connections,
             BufferBudget bufferBudget) {
         this.connections = connections;
+        this.bufferBudget = bufferBudget;
         feed = new BlockFeed(context.submissionQueue()::recordFinalEntries);
         service = new NausetService(context, feed);
         ChannelFactory<ServerChannel> channelFactory = new ReflectiveChannelFactory<>(channelType);
@@ -144,6 +146,11 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     /** The refused envelopes and failed calls with this code since the start. */
     public long getRefusalCount(ErrorCode code) {
         return refusals.getCount(code);
+    }
+
+    /** The connections closed since the start because their member exceeded its limit on buffered bytes. */
+    public long getBufferOverflowCount() {
+        return bufferBudget.getClosedConnectionCount();
     }
 
     public int getReceiptStreamCount() {

@@ -10,10 +10,14 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the bytes that gRPC buffers for the calls of one member: incomplete requests and unsent responses. gRPC limits
@@ -21,18 +25,31 @@ import org.nauset.protocol.grpc.NausetGrpc;
  * the unsent responses and release nothing. Register it both as a tracer factory and after {@link AccessInterceptor}.
  */
 final class BufferBudget extends ServerStreamTracer.Factory implements ServerInterceptor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BufferBudget.class);
+    /** Per member, so that a client that reconnects in a loop neither fills the log nor hides another member's line. */
+    private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private static final Context.Key<CallBuffers> CONTEXT_KEY = Context.key("nauset-call-buffers");
 
     private final long maxBytesPerMember;
     private final AtomicLongArray bufferedBytesByMember;
+    // The monitor of this object guards these two fields.
+    private final long[] nextLogNanosByMember;
+    private long closedConnectionCount;
 
     BufferBudget(int memberCount, long maxBytesPerMember) {
         this.maxBytesPerMember = maxBytesPerMember;
         bufferedBytesByMember = new AtomicLongArray(memberCount);
+        nextLogNanosByMember = new long[memberCount];
+        Arrays.fill(nextLogNanosByMember, System.nanoTime());
     }
 
     long getBufferedBytes(int memberIndex) {
         return bufferedBytesByMember.get(memberIndex);
+    }
+
+    synchronized long getClosedConnectionCount() {
+        return closedConnectionCount;
     }
 
     @Override
@@ -64,6 +81,22 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
                 super.onReady();
             }
         };
+    }
+
+    private synchronized void recordClosedConnection(CallSession session, long memberBytes) {
+        closedConnectionCount++;
+        int memberIndex = session.caller().memberIndex();
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextLogNanosByMember[memberIndex] >= 0) {
+            nextLogNanosByMember[memberIndex] = nowNanos + LOG_INTERVAL_NANOS;
+            LOGGER.warn(
+                    "Closing a connection of memberIndex={}, clientId={}: the member's calls hold bufferedBytes={};"
+                            + " expected at most {}. Logged once a minute per member.",
+                    memberIndex,
+                    session.clientId(),
+                    memberBytes,
+                    maxBytesPerMember);
+        }
     }
 
     /** The buffered bytes of one call. Its monitor guards all fields. */
@@ -134,8 +167,10 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
             }
             chargedBytes += addedBytes;
             long memberBytes = bufferedBytesByMember.addAndGet(session.caller().memberIndex(), addedBytes);
-            if (addedBytes > 0 && memberBytes > maxBytesPerMember) {
-                session.connection().close();
+            if (addedBytes > 0
+                    && memberBytes > maxBytesPerMember
+                    && session.connection().tryClose()) {
+                recordClosedConnection(session, memberBytes);
             }
         }
     }

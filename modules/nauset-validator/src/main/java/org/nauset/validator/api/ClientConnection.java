@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
@@ -21,6 +22,7 @@ final class ClientConnection {
     private final KeyedCounter<Caller> connectionCounts;
     private final Runnable authenticationCallback;
     private final Map<Caller, Bytes> verifiedSignatures = new HashMap<>();
+    private final AtomicBoolean isClosing = new AtomicBoolean();
     private int badSignatureCount;
 
     ClientConnection(Channel channel, KeyedCounter<Caller> connectionCounts, Runnable authenticationCallback) {
@@ -72,9 +74,13 @@ final class ClientConnection {
                         + badSignatureCount + " invalid signatures or tokens of keys that are not enrolled");
     }
 
-    /** Thread-safe. */
-    void close() {
+    /** Thread-safe. Returns false if it has been called before. */
+    boolean tryClose() {
+        if (isClosing.getAndSet(true)) {
+            return false;
+        }
         closeChannel(channel);
+        return true;
     }
 
     /** Thread-safe. Closes below the pipeline, whose graceful shutdown would wait for the client. */

@@ -1,6 +1,9 @@
 package org.nauset.validator.api;
 
 import io.grpc.stub.StreamObserver;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -28,6 +31,7 @@ import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.protocol.grpc.WatchReceiptsRequest;
 import org.nauset.validator.api.ClientDirectory.ClientState;
+import org.nauset.validator.submission.VerificationBudget;
 
 /** The calls of nauset.proto. Each starts on an event loop, after {@link AccessInterceptor} has authorized it. */
 final class NausetService extends NausetGrpc.NausetImplBase implements AutoCloseable {
@@ -43,6 +47,8 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
     private final BlockFeed feed;
     private final KeyedCounter<Integer> entryStreamCounts;
     private final KeyedCounter<Integer> queryCounts = new KeyedCounter<>(ApiLimits.MAX_QUERIES_PER_MEMBER);
+    /** One per event loop. */
+    private final Map<Executor, VerificationBudget> verificationBudgets = new ConcurrentHashMap<>();
 
     // Bulk reads have their own threads, so that readers never delay receipts.
     private final ScheduledExecutorService queryExecutor = createExecutor("nauset-query-");
@@ -57,7 +63,12 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
 
     @Override
     public StreamObserver<SubmitRequest> submit(StreamObserver<SubmitResponse> observer) {
-        SubmitCall call = new SubmitCall(context, CallSession.getCurrent(), new ResponseStream<>(observer));
+        CallSession session = CallSession.getCurrent();
+        VerificationBudget budget = verificationBudgets.computeIfAbsent(
+                session.connection().getEventLoop(),
+                eventLoop -> new VerificationBudget(
+                        context.submissionQueue(), context.genesis().getValidatorCount(), eventLoop));
+        SubmitCall call = new SubmitCall(context, session, new ResponseStream<>(observer), budget);
         call.startCall();
         return call;
     }

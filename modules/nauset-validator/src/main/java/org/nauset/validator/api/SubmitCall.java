@@ -20,26 +20,36 @@ import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.validator.api.ClientDirectory.ClientState;
+import org.nauset.validator.submission.AdmissionResult;
 import org.nauset.validator.submission.OutcomeListener;
 import org.nauset.validator.submission.SubmissionQueue;
+import org.nauset.validator.submission.VerificationBudget;
 
 /** One Submit stream. It runs on the connection's event loop, except for {@link #handleOutcome}. */
 final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener {
     private static final ApiError OVERLOADED_ERROR = ApiErrors.createError(
-            ErrorCode.OVERLOADED, "the member's share of the queue is full", SubmissionQueue.RETRY_DELAY_MILLIS);
+            ErrorCode.OVERLOADED,
+            "the member's share of this validator is used up",
+            SubmissionQueue.RETRY_DELAY_MILLIS);
 
     private record SkippedEnvelope(Envelope envelope, EnvelopeOutcome outcome) {}
 
     private final ApiContext context;
     private final CallSession session;
     private final ResponseStream<SubmitResponse> responses;
+    private final VerificationBudget verificationBudget;
 
     /** Bounded by the outstanding cost limit, since each element was an outstanding envelope. Guarded by its monitor. */
     private final List<SkippedEnvelope> skippedEnvelopes = new ArrayList<>();
 
     private boolean isAwaitingRequest;
 
-    SubmitCall(ApiContext context, CallSession session, ResponseStream<SubmitResponse> responses) {
+    SubmitCall(
+            ApiContext context,
+            CallSession session,
+            ResponseStream<SubmitResponse> responses,
+            VerificationBudget verificationBudget) {
+        this.verificationBudget = verificationBudget;
         this.context = context;
         this.session = session;
         this.responses = responses;
@@ -171,8 +181,11 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
                 return createGapError(ErrorCode.BEYOND_WINDOW, envelope);
             }
         }
-        return switch (context.submissionQueue()
-                .submitEnvelope(envelope, session.caller().memberIndex(), context.clients()::verifyEnvelope, this)) {
+        int memberIndex = session.caller().memberIndex();
+        AdmissionResult result = verificationBudget.hasRoom(memberIndex)
+                ? context.submissionQueue().submitEnvelope(envelope, memberIndex, this::verifyEnvelope, this)
+                : AdmissionResult.OVERLOADED;
+        return switch (result) {
             case ACCEPTED, DUPLICATE -> null;
             case OVERLOADED -> Objects.requireNonNullElse(context.getStatus().findLagError(), OVERLOADED_ERROR);
             case BAD_SIGNATURE -> {
@@ -180,6 +193,13 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
                 yield createBadSignatureError();
             }
         };
+    }
+
+    private boolean verifyEnvelope(Envelope envelope) {
+        long startNanos = System.nanoTime();
+        boolean isValid = context.clients().verifyEnvelope(envelope);
+        verificationBudget.recordVerification(session.caller().memberIndex(), System.nanoTime() - startNanos);
+        return isValid;
     }
 
     private boolean isOwnEnvelope(Envelope envelope) {
@@ -229,7 +249,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
                 context.clients().getClient(envelope.getClientId()).lowestOpenSequence();
         String cause = code == ErrorCode.OUT_OF_ORDER
                 ? "was ordered before a lower sequence number"
-                : "exceeds sequenceWindow=" + context.genesis().parameters().sequenceWindow();
+                : "exceeds sequenceWindow=" + context.genesis().parameters().sequenceWindow()
+                        + " or the limit on sequence gaps";
         return ApiError.newBuilder()
                 .setCode(code)
                 .setMessage("envelope at firstSequence=" + envelope.getFirstSequence() + " " + cause

@@ -17,6 +17,10 @@ public final class ServiceMetrics {
         metrics.addGauge("client_connections", "Open client connections.", server::getConnectionCount);
         metrics.addGauge("client_streams", "Open client streams.", server::getReceiptStreamCount, "kind", "receipts");
         metrics.addGauge("client_streams", "Open client streams.", server::getEntryStreamCount, "kind", "entries");
+        metrics.addCounter(
+                "client_buffer_overflows",
+                "Client connections closed at their member's limit on buffered bytes.",
+                server::getBufferOverflowCount);
         for (ErrorCode code : ErrorCode.values()) {
             if (code != ErrorCode.UNRECOGNIZED && code.getNumber() != 0) {
                 metrics.addCounter(

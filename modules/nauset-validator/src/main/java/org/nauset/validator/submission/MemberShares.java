@@ -1,6 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Divides this validator's units among members by weighted, self-clocked fair queueing. Not thread-safe.
@@ -53,15 +54,26 @@ final class MemberShares {
 
     /** Whether an envelope would be taken within unitCount units, if the others keep up their current use. */
     boolean hasRoom(int memberIndex, int cost, long unitCost, double unitCount) {
-        double precedingCost = queuedCosts[memberIndex] + cost;
-        double level = precedingCost / weights[memberIndex];
-        for (int index = 0; index < queuedCosts.length; index++) {
+        return computeFairTotal(
+                        memberIndex,
+                        (double) (queuedCosts[memberIndex] + cost),
+                        index -> Math.max((double) queuedCosts[index], unitCount * meanUnitCosts[index]))
+                <= unitCount * unitCost;
+    }
+
+    /**
+     * The service that all members together receive while one receives amount, if each other member gets its demand up to
+     * the same level. The member is within its max-min share of a capacity if this total fits that capacity.
+     */
+    double computeFairTotal(int memberIndex, double amount, IntToDoubleFunction demands) {
+        double level = amount / weights[memberIndex];
+        double total = amount;
+        for (int index = 0; index < weights.length; index++) {
             if (index != memberIndex) {
-                double demand = Math.max((double) queuedCosts[index], unitCount * meanUnitCosts[index]);
-                precedingCost += Math.min(demand, level * weights[index]);
+                total += Math.min(demands.applyAsDouble(index), level * weights[index]);
             }
         }
-        return precedingCost <= unitCount * unitCost;
+        return total;
     }
 
     /** Returns the virtual finish time of a new envelope. Units take envelopes in that order. */

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.nauset.consensus.port.Clock;
@@ -206,6 +207,11 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 (int) (acceptedCount - completedCount),
                 outstandingCost,
                 unitBudget.getCost());
+    }
+
+    /** See {@link MemberShares#computeFairTotal}. */
+    synchronized double computeFairTotal(int memberIndex, double amount, IntToDoubleFunction demands) {
+        return shares.computeFairTotal(memberIndex, amount, demands);
     }
 
     /** The first half of the signature, which differs between any two envelopes of a correct signer. */

@@ -132,6 +132,7 @@ final class ResourceFailureTest {
 
     private void assertOnlyOtherMemberRemains(NausetStub otherStub) throws Exception {
         waitUntil(() -> fixture.server.getConnectionCount() == 1 && fixture.bufferBudget.getBufferedBytes(0) == 0);
+        assertThat(fixture.server.getBufferOverflowCount()).isOne();
         assertThat(startCall(otherStub::getStatus, GetStatusRequest.getDefaultInstance())
                         .takeResponse()
                         .getValidatorIndex())

@@ -134,7 +134,6 @@ public final class SubmissionQueue implements EnvelopeQueue {
         synchronized (this) {
             usage.recordBlock(bytesByMember, clock.getMonotonicMillis());
             shares.updateWeights(usage);
-            unitBudget.setClusterRate(usage.getTotalRate());
         }
     }
 

@@ -59,10 +59,6 @@ final class UnitBudget {
         return Math.max(MIN_QUEUE_UNIT_COUNT, MAX_WAIT_MILLIS * fraction * fraction / rounds.getMeanRoundMillis());
     }
 
-    void setClusterRate(double bytesPerSecond) {
-        rounds.setClusterRate(bytesPerSecond);
-    }
-
     /** Call before each own unit. */
     void startRound(long nowMillis) {
         // Without an open unit, the time since the previous one may be the idle round interval.

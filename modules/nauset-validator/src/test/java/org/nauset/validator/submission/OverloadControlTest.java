@@ -83,16 +83,19 @@ final class OverloadControlTest {
     }
 
     @Test
-    void shortensRoundsOfAFastClusterBeforeTheyReachTheGenesisLimits() {
-        List<Flow> flows = IntStream.range(0, 16)
-                .mapToObj(member -> new Flow(member, member, 1.5 * 140_000 / 16))
-                .toList();
-        ClusterModel model = new ClusterModel(140_000, 6);
-        model.runLoad(flows, 60, 0, 12);
-        Result steady = model.runLoad(flows, 60, 0, 5);
-        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * 140_000);
-        // With full units a round takes 234 ms, and the queue 1.5 s.
-        assertThat(steady.p99Millis()).isLessThan(2_300);
+    void refusesNothingWhenFaultsMakeRoundsLong() {
+        assertThat(new ClusterModel(128_000, 6)
+                        .runLoad(createZipfFlows(20_000, 11), 305, 0, 60)
+                        .refusedCounts())
+                .containsOnly(0L);
+    }
+
+    @Test
+    void restoresTheBudgetWhenSmallerUnitsDoNotShortenRounds() {
+        ClusterModel model = new ClusterModel(128_000, 4);
+        model.runLoad(createZipfFlows(8_000, 11), 480, 0, 30);
+        assertThat(model.runLoad(createZipfFlows(8_000, 11), 480, 0, 30).refusedCounts())
+                .containsOnly(0L);
     }
 
     /** Member m sends in proportion to 1 / (m + 1), to two validators. */

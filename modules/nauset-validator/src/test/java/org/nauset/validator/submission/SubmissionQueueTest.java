@@ -89,7 +89,7 @@ final class SubmissionQueueTest {
         submitEnvelopes(0, Integer.MAX_VALUE);
         assertThat(IntStream.range(0, 2)
                         .mapToObj(sequence -> queue.submitEnvelope(
-                                envelopes.createEnvelope(1, sequence, 1, 300), 0, _ -> true, (_, _) -> {})))
+                                envelopes.createEnvelope(1, sequence, 1, 100), 0, _ -> true, (_, _) -> {})))
                 .containsExactly(AdmissionResult.ACCEPTED, AdmissionResult.OVERLOADED);
     }
 
@@ -141,7 +141,7 @@ final class SubmissionQueueTest {
     private int submitEnvelopes(int memberIndex, int maxCount) {
         int count = 0;
         while (count < maxCount
-                && submitEnvelope(envelopes.createEnvelope(memberIndex, count, 1, 300)) == AdmissionResult.ACCEPTED) {
+                && submitEnvelope(envelopes.createEnvelope(memberIndex, count, 1, 100)) == AdmissionResult.ACCEPTED) {
             count++;
         }
         return count;

@@ -416,7 +416,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
         if (envelope != null && envelope.link != null && envelope.openCount == 1) {
             // Crediting a censor with what another validator included would send further gateways to it.
             if (!links.mayHaveRaced(envelope.sentNanos)) {
-                envelope.link.getHealth().recordInclusion(nowNanos);
+                envelope.link.getHealth().recordInclusion(envelope.sentNanos, nowNanos);
             }
             envelope.link.getWindow().recordReceipt();
             failoverPolicy.recordReceipt(envelope, nowNanos);

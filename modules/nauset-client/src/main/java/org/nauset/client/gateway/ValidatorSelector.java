@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.nauset.client.ClientContext;
@@ -48,10 +47,10 @@ final class ValidatorSelector {
 
     /**
      * Returns up to maxCount validators to use in parallel, or one of them if it is serving another gateway of this
-     * process. Looking further for such a one would send all gateways to the same few. If all have a penalty, the choice
-     * is random, so that it eventually includes an honest one.
+     * process. After a crash, looking further for such a one would send all gateways to the same few. If all have a
+     * penalty, the choice is random, so that it eventually includes an honest one.
      *
-     * @param includesDistant if true, the choice includes a validator that is not among the f nearest, because those
+     * @param includesDistant if true, a race includes a validator that is not among the f nearest, because those
      *     may have failed together
      */
     List<Integer> selectReplacements(int maxCount, boolean includesDistant, long nowNanos) {
@@ -65,18 +64,25 @@ final class ValidatorSelector {
             return nearest;
         }
         int faultBound = context.getGenesis().getFaultBound();
+        List<Integer> near = validators.subList(0, faultBound);
+        // A race can end at a censor, which delivers the receipt of what another validator included. So a validator
+        // that
+        // has included an envelope sent after the late one is preferred to a nearer one without that evidence.
+        long lateSendNanos = nowNanos - context.getProgress().getTimeoutNanos() * 7 / 8;
+        for (int validatorIndex : filterAvailable(near, nowNanos)) {
+            if (context.getDirectory().getHealth(validatorIndex).hasServedSince(lateSendNanos)) {
+                return List.of(validatorIndex);
+            }
+        }
         List<Integer> distant = filterAvailable(validators.subList(faultBound, 2 * faultBound + 1), nowNanos);
         if (distant.isEmpty()) {
             return nearest;
         }
-        // A near censor would win the race, because it delivers the receipt of what a distant validator included.
-        List<Integer> near = validators.subList(0, faultBound);
         if (near.stream()
                         .filter(validatorIndex -> isSuspect(validatorIndex, nowNanos))
                         .count()
                 >= 2) {
-            return findServing(filterAvailable(near, nowNanos), nowNanos)
-                    .orElseGet(() -> preferServing(selectRandom(distant, maxCount), nowNanos));
+            return preferServing(selectRandom(distant, maxCount), nowNanos);
         }
         return Stream.of(nearest.subList(0, nearest.size() - 1), selectRandom(distant, 1), nearest)
                 .flatMap(List::stream)
@@ -102,20 +108,15 @@ final class ValidatorSelector {
     }
 
     private List<Integer> preferServing(List<Integer> candidates, long nowNanos) {
-        return findServing(candidates, nowNanos).orElse(candidates);
-    }
-
-    /** The first candidate that needs no race, as a list of one. */
-    private Optional<List<Integer>> findServing(List<Integer> candidates, long nowNanos) {
         long recentNanos = nowNanos - context.getProgress().getTimeoutNanos() / 4;
         for (int validatorIndex : candidates) {
             ValidatorHealth health = context.getDirectory().getHealth(validatorIndex);
             if ((validatorIndex == getHomeValidator() && isAvailable(validatorIndex, nowNanos))
                     || (health.hasIncludedSince(recentNanos) && health.hasDeliveredSince(recentNanos))) {
-                return Optional.of(List.of(validatorIndex));
+                return List.of(validatorIndex);
             }
         }
-        return Optional.empty();
+        return candidates;
     }
 
     private static List<Integer> selectRandom(List<Integer> validators, int maxCount) {

@@ -15,6 +15,7 @@ public final class ValidatorHealth {
     private final Penalty faulty;
     private volatile long roundTripNanos = UNKNOWN_ROUND_TRIP_NANOS;
     private volatile long inclusionNanos;
+    private volatile long includedSendNanos;
     private volatile long deliveryNanos;
     private volatile long refusalNanos;
     private volatile long laggingEndNanos;
@@ -23,6 +24,7 @@ public final class ValidatorHealth {
         unreachable = new Penalty(Duration.ofSeconds(2), Duration.ofSeconds(30), nowNanos);
         faulty = new Penalty(Duration.ofSeconds(20), Duration.ofMinutes(10), nowNanos);
         inclusionNanos = nowNanos - TimeUnit.HOURS.toNanos(1);
+        includedSendNanos = inclusionNanos;
         deliveryNanos = inclusionNanos;
         refusalNanos = inclusionNanos;
         laggingEndNanos = inclusionNanos;
@@ -62,8 +64,9 @@ public final class ValidatorHealth {
         return unreachable.isActive(nowNanos) || faulty.isActive(nowNanos) || isLagging(nowNanos);
     }
 
-    /** An envelope that was last sent to this validator has become final. */
-    public void recordInclusion(long nowNanos) {
+    /** An envelope that was last sent to this validator, at sendNanos, has become final. */
+    public void recordInclusion(long sendNanos, long nowNanos) {
+        includedSendNanos = sendNanos;
         inclusionNanos = nowNanos;
     }
 
@@ -83,6 +86,11 @@ public final class ValidatorHealth {
 
     public boolean hasIncludedSince(long startNanos) {
         return inclusionNanos - startNanos > 0;
+    }
+
+    /** Whether it has included an envelope that was sent after startNanos, and has delivered a receipt since. */
+    public boolean hasServedSince(long startNanos) {
+        return includedSendNanos - startNanos > 0 && hasDeliveredSince(includedSendNanos);
     }
 
     public boolean hasDeliveredSince(long startNanos) {

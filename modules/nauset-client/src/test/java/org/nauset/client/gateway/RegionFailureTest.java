@@ -75,6 +75,19 @@ class RegionFailureTest {
                 .doesNotContainAnyElementsOf(NEAR_VALIDATORS);
     }
 
+    @Test
+    void prefersAValidatorThatIncludedALaterEnvelopeToARace() {
+        ValidatorSelector selector = new ValidatorSelector(cluster.getContext(), cluster.getGatewayCredentials(0));
+        long nowNanos = System.nanoTime();
+        long halfTimeoutNanos = cluster.getContext().getProgress().getTimeoutNanos() / 2;
+        selector.avoidValidator(0, nowNanos);
+        // Validator 1 has included only an envelope that is older than the late one.
+        getHealth(1).recordInclusion(nowNanos - 3 * halfTimeoutNanos, nowNanos - halfTimeoutNanos);
+        getHealth(2).recordInclusion(nowNanos - halfTimeoutNanos - 1, nowNanos - halfTimeoutNanos);
+        List.of(1, 2).forEach(index -> getHealth(index).recordDelivery(nowNanos));
+        assertThat(selector.selectReplacements(3, true, nowNanos)).containsExactly(2);
+    }
+
     private void submitThroughFault(Behavior behavior) {
         List<Gateway> gateways =
                 IntStream.range(0, GATEWAY_COUNT).mapToObj(cluster::openGateway).toList();

@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.lab.simulation.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,16 @@ class SeededRunTest {
     void seedWithProductionCryptographyPasses() {
         assertThat(runSeeds(0, 0, WITH_FAULTS).getCount("runs_with_native_signatures"))
                 .isEqualTo(1);
+    }
+
+    /** Each failed once. Later changes alter what a seed covers, so StarvationTest also scripts the causes. */
+    @ParameterizedTest
+    @ValueSource(
+            longs = {
+                1_232, 1_027_937, 1_032_664, 1_039_262, 1_046_927, 1_061_190, 1_063_601, 1_067_269, 2_021_753, 4_011_466
+            })
+    void seedThatStarvedAValidatorPasses(long seed) {
+        assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
     @Test

@@ -34,11 +34,20 @@ find_jdk() {
 find_aot_cache() {
   local directory=${NAUSET_AOT_CACHE_DIR-${XDG_CACHE_HOME:-~/.cache}/nauset} fingerprint
   [[ -n $directory ]] || return 0
-  local files=("$(readlink -f "$JAVA_HOME")/lib/modules" "$1"/*.jar)
+  local files=("$(readlink -f "$JAVA_HOME")/lib/modules" "$1"/*.jar) hash_command=(sha256sum)
   # macOS has other options of stat, and shasum in place of sha256sum.
-  fingerprint=$({ stat -L -c '%n %s %Y' "${files[@]}" 2>/dev/null || stat -L -f '%N %z %m' "${files[@]}"; } |
-    LC_ALL=C sort | if command -v sha256sum >/dev/null; then sha256sum; else shasum -a 256; fi)
+  command -v sha256sum >/dev/null || hash_command=(shasum -a 256)
+  fingerprint=$({
+    stat -L -c '%n %s %Y' "${files[@]}" 2>/dev/null || stat -L -f '%N %z %m' "${files[@]}"
+    (cd "$1" && "${hash_command[@]}" nauset-*.jar | cut -c1-64)
+  } | LC_ALL=C sort | "${hash_command[@]}")
   echo "$directory/${fingerprint:0:16}.aot"
+}
+
+# Usage: is_private PATH
+# Succeeds if this user owns the path and no other user may write it.
+is_private() {
+  [[ -O $1 && $(ls -ldL -- "$1") == ?????-??-* ]]
 }
 
 # Usage: exec_java LIBRARY_DIRECTORY MAIN_CLASS OPTIONS_DIRECTORY [ARGUMENT...]
@@ -66,7 +75,7 @@ exec_nauset() {
   esac
   JVM_OPTIONS=("@$options_directory/$profile.options")
   cache_file=$(find_aot_cache "$library_directory")
-  if [[ -O $cache_file ]]; then
+  if is_private "$cache_file" && is_private "${cache_file%/*}"; then
     JVM_OPTIONS+=("@$options_directory/aot.options" "-XX:AOTCache=$cache_file")
   elif [[ -n $cache_file && $profile == validator ]]; then
     # For the next start. The delay spares this start, and a validator that exits at once, the training run.

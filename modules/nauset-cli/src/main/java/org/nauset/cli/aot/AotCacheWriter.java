@@ -56,6 +56,11 @@ public final class AotCacheWriter {
         Path directory = Files.createDirectories(
                 Objects.requireNonNull(cache.file().getParent()),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        if (!AotCache.isPrivate(directory)) {
+            throw new CommandException(
+                    "another user owns or may write the AOT cache directory=%s; expected a private one"
+                            .formatted(directory));
+        }
         try (FileChannel lockChannel =
                 FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lockChannel.lock();
@@ -82,6 +87,10 @@ public final class AotCacheWriter {
             if (!process.waitFor(TIMEOUT) || process.exitValue() != 0 || !Files.exists(outputFile)) {
                 throw new CommandException("the training run for the AOT cache failed; see " + logFile);
             }
+            if (!AotCache.findForThisJvm().equals(Optional.of(new AotCache(cacheFile)))) {
+                throw new CommandException("the jars changed during the training run for file=" + cacheFile);
+            }
+            Files.setPosixFilePermissions(outputFile, PosixFilePermissions.fromString("rw-------"));
             TextFiles.syncFile(outputFile);
             Files.move(outputFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
         } finally {

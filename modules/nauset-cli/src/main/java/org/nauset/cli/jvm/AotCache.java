@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -15,8 +18,8 @@ import org.nauset.protocol.encoding.Digest;
 
 /**
  * Locates the JVM's ahead-of-time cache of loaded classes and method profiles (journal/startup.md). The file name is a
- * fingerprint of the JDK and the jars, so a process never uses the classes of another build. find_aot_cache in
- * scripts/lib/java.sh computes the same path.
+ * fingerprint of the JDK and the jars, so a process never uses the classes of another build: JDK 25 itself does not
+ * notice a changed jar. find_aot_cache in scripts/lib/java.sh computes the same path.
  */
 public record AotCache(Path file) {
     public static final String FILE_SUFFIX = ".aot";
@@ -39,8 +42,11 @@ public record AotCache(Path file) {
     }
 
     static AotCache createForJars(Path directory, Path javaHome, List<Path> jars) {
-        String description = Stream.concat(Stream.of(javaHome.resolve("lib").resolve("modules")), jars.stream())
-                .map(AotCache::describeFile)
+        Stream<Path> files = Stream.concat(Stream.of(javaHome.resolve("lib").resolve("modules")), jars.stream());
+        // Reproducible builds give every version of a jar one modification time, and a small change can keep its size.
+        Stream<Path> ownJars =
+                jars.stream().filter(jar -> String.valueOf(jar.getFileName()).startsWith("nauset-"));
+        String description = Stream.concat(files.map(AotCache::describeFile), ownJars.map(AotCache::describeContent))
                 .sorted()
                 .collect(Collectors.joining());
         Digest fingerprint =
@@ -49,13 +55,21 @@ public record AotCache(Path file) {
                 directory.toAbsolutePath().resolve(fingerprint.toHex().substring(0, FINGERPRINT_LENGTH) + FILE_SUFFIX));
     }
 
-    /** The cache holds code, so a file of another user is ignored. */
+    /** The cache holds code, so it is ignored if another user could change or replace it. */
     public boolean isUsable() {
         try {
-            return Files.getOwner(file).getName().equals(System.getProperty("user.name"));
+            return isPrivate(file) && isPrivate(Objects.requireNonNull(file.getParent()));
         } catch (IOException e) {
             return false;
         }
+    }
+
+    /** True if this user owns path and no other user may write it. */
+    public static boolean isPrivate(Path path) throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(path, PosixFileAttributes.class);
+        return attributes.owner().getName().equals(System.getProperty("user.name"))
+                && !attributes.permissions().contains(PosixFilePermission.GROUP_WRITE)
+                && !attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE);
     }
 
     List<String> createJvmOptions() {
@@ -63,6 +77,16 @@ public record AotCache(Path file) {
                 ? Stream.concat(ValidatorJvm.readOptions("aot.options").stream(), Stream.of("-XX:AOTCache=" + file))
                         .toList()
                 : List.of();
+    }
+
+    private static String describeContent(Path path) {
+        try {
+            return Digest.computeSha256(Bytes.EMPTY, Bytes.wrap(Files.readAllBytes(path)))
+                            .toHex() + "\n";
+        } catch (IOException e) {
+            // As in describeFile.
+            return path + "\n";
+        }
     }
 
     private static String describeFile(Path path) {

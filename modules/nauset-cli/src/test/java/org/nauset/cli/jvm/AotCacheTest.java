@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AotCacheTest {
     private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
@@ -22,7 +25,7 @@ class AotCacheTest {
     @BeforeEach
     void createJars() throws IOException {
         jars = List.of(
-                Files.writeString(directory.resolve("b.jar"), "first"),
+                Files.writeString(directory.resolve("nauset-b.jar"), "first"),
                 Files.writeString(directory.resolve("A 1.jar"), "second"));
     }
 
@@ -43,9 +46,39 @@ class AotCacheTest {
         AotCache cache = locateCache();
         assertThat(cache.createJvmOptions()).isEmpty();
 
-        Files.createFile(cache.file());
+        Files.setPosixFilePermissions(Files.createFile(cache.file()), PosixFilePermissions.fromString("rw-------"));
 
         assertThat(cache.createJvmOptions()).contains("-XX:AOTCache=" + cache.file());
+    }
+
+    @Test
+    void changesTheFileNameWithTheContentOfAnOwnJar() throws IOException {
+        AotCache originalCache = locateCache();
+        FileTime modificationTime = Files.getLastModifiedTime(jars.getFirst());
+
+        Files.setLastModifiedTime(Files.writeString(jars.getFirst(), "FIRST"), modificationTime);
+
+        assertThat(locateCache()).isNotEqualTo(originalCache);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "rwxr-xr-x, rw-r--r--, true",
+        "rwxrwxr-x, rw-------, false",
+        "rwxr-xrwx, rw-------, false",
+        "rwxr-xr-x, rw-rw-r--, false",
+        "rwxr-xr-x, rw-r--rw-, false"
+    })
+    void ignoresACacheThatAnotherUserMayWrite(String directoryMode, String fileMode, boolean expectedUsable)
+            throws IOException, InterruptedException {
+        AotCache cache = locateCache();
+        Files.setPosixFilePermissions(Files.createFile(cache.file()), PosixFilePermissions.fromString(fileMode));
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString(directoryMode));
+        String script = "source ../../scripts/lib/java.sh; is_private \"$0\" && is_private \"${0%/*}\"";
+        Process launcher = new ProcessBuilder("bash", "-c", script, cache.file().toString()).start();
+
+        assertThat(cache.isUsable()).isEqualTo(expectedUsable);
+        assertThat(launcher.waitFor() == 0).isEqualTo(expectedUsable);
     }
 
     @Test

@@ -42,7 +42,7 @@ library passes the existing one-share tests, so it is another version, and the c
 - The budgets sum to more than 1 GiB above 32 validators. The budget was not tested under the standard load.
 - gRPC's limit on stream resets is off.
 - Netty's leak detector reports buffers of the gRPC *client* in tests that leave responses unread when a connection ends.
-  Whether `EntryReader` can leak that way was not checked.
+  `EntryReader` did leak that way; see [client-throughput.md](client-throughput.md#unread-messages).
 
 ## Envelope chain and attestations
 

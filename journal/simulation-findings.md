@@ -50,7 +50,7 @@ Seven of the first 80,000 seeds from 1,000,000 failed the progress check. No see
 | 1,046,927 | Two validators skipped five blocks by a snapshot, because their only source had released an earlier one. That source then lost its disk. A fourth validator requested the first skipped block forever, and the cluster needed its units. | After 10 s without the next block, a snapshot is requested too. The loss itself is closed by the rules in [skipped-blocks.md](skipped-blocks.md). |
 | 1,061,190; 1,063,601 | Only faulty validators held some checkpoints. Honest ones installed their later snapshot, so no honest validator ever stored those blocks. | See [skipped-blocks.md](skipped-blocks.md). |
 | 1,067,269 | An honest validator was 64 rounds behind, and a faulty one sent bad shares, so every checkpoint waited for it and the cluster ran at its pace. It fetched one round per round trip of 220 ms. The broadcasts that would have closed the gap waited 14 s for their parents and expired after 10 s, so it had to fetch every round. The first guess, a full pending buffer, was wrong: it held 360 KiB. | A pending unit does not expire while the quorum round advances towards it. With only this change the seed passed, with 158 fetch requests instead of over 1,000. Not tried: slowing the rounds while checkpoints lag, which would also cover a full buffer. |
-| 2,021,753, 1 of 20,000 later seeds | A unit was linked more than 32 rounds late. Its holders had ordered it, and answered no fetch for it, because such units are supplied as blocks. But that block lacked a checkpoint, which needed the requester's share. | Only units of certified blocks are left out of a reply. |
+| 2,021,753; 4,011,466: 2 of 104,000 later seeds | A unit was linked more than 32 rounds late. Its holders had ordered it, and answered no fetch for it, because such units are supplied as blocks. But that block lacked a checkpoint, which needed the requester's share. | Only units of certified blocks are left out of a reply. |
 
 `StarvationTest` has a script for each cause, and each script fails when its fix is removed. The seeds were regression tests at
 first, but any change to the code changes what a seed covers.
@@ -71,7 +71,7 @@ A share now names its alert's digest. Otherwise a late share over the lost alert
 ## Memory of uncertified blocks
 
 Creation paused 100 heights above the checkpoint, and each built block kept its entries in memory. By calculation, 100 maximal
-rounds of 64 validators are 1.6 GB of units and 13 million entries of about 150 bytes, more than the heap of 3 GiB. Deciding now
+rounds of 16 MiB are 1.6 GB of units and 13 million entries of about 150 bytes, more than the heap of 3 GiB. Deciding now
 pauses at 16 maximal rounds. Creation does not pause with it, because peers may need later units to decide the lowest height.
 A single batch of late units is still bounded only by `gc_depth`; a lower bound would change the ordering rule.
 

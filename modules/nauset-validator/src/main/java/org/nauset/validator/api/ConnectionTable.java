@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -22,6 +23,9 @@ import org.nauset.protocol.api.Caller;
  */
 @ChannelHandler.Sharable
 final class ConnectionTable extends ChannelInboundHandlerAdapter {
+    /** Their handshakes take about 100 ms of the event loops, which is as long as other clients should wait for them. */
+    private static final int MAX_ACCEPTS_PER_ITERATION = 128;
+
     private record Endpoints(
             @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
@@ -48,6 +52,17 @@ final class ConnectionTable extends ChannelInboundHandlerAdapter {
         return connections.get(new Endpoints(
                 callAttributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
                 callAttributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+    }
+
+    /**
+     * By default Netty's epoll transport accepts one connection per iteration of the event loop. On a busy loop that is
+     * a few per second, so clients time out in the listen backlog and none gets through.
+     */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        ServerChannelRecvByteBufAllocator allocator = new ServerChannelRecvByteBufAllocator();
+        allocator.respectMaybeMoreData(false).maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
+        context.channel().config().setRecvByteBufAllocator(allocator);
     }
 
     @Override

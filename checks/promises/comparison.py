@@ -17,6 +17,8 @@ WINDOW_SECONDS = 10
 MAX_HEAP_BYTES = 1 << 30
 # A restarted validator has this long to vote again.
 REJOIN_SECONDS = 10
+# A validator that votes has signed one of this many newest rounds.
+MAX_VOTING_LAG_ROUNDS = 5
 # One verification takes about 20 ms.
 MAX_SIGNATURE_COUNT = 150
 
@@ -32,6 +34,7 @@ PROMISE_BY_RULE = {
     "explicit_outcome": 5,
     "bounded_heap": 6,
     "muting": 7,
+    "rejoined": 8,
     "authentic_entry": 9,
     "merkle_proof": 9,
     "checkpoint_signature": 9,
@@ -172,21 +175,36 @@ def check_latency(scenario, shards, checks_latency, violations):
     }
 
 
+def is_voting_with_all_blocks(row):
+    return (
+        row["phase"] == "active"
+        and row["missing_block_height"] == "0"
+        and int(row["last_signed_round"]) >= int(row["quorum_round"]) - MAX_VOTING_LAG_ROUNDS
+    )
+
+
+def check_last_process(validator_index, samples, forkers, violations):
+    """The validator's last process votes with the whole history, and knows every forker."""
+    rows = [row for row in samples if row["start_unix_millis"] == samples[-1]["start_unix_millis"]]
+    if not any(map(is_voting_with_all_blocks, rows)):
+        violations.add_violation("rejoined", f"validator={validator_index} ends with sample={rows[-1:]}")
+    if unknown_forkers := forkers - {int(index) for row in rows for index in row["muted_validators"].split()}:
+        violations.add_violation("muting", f"validator={validator_index} has not muted {sorted(unknown_forkers)}")
+
+
 def check_samples(scenario, samples_by_validator, violations):
     """Checks the honest validators' own metrics. Returns the muted validators and the largest heap."""
     liars = select_validators(scenario, LYING_ACTIONS)
     rows = [row for index, samples in samples_by_validator.items() if index not in liars for row in samples]
     muted = {int(index) for row in rows for index in row["muted_validators"].split()}
     forkers = select_validators(scenario, {"fork", "fork_bomb"})
-    if muted - liars or forkers - muted:
-        message = f"muted={sorted(muted)}; expected all of forkers={sorted(forkers)} and only liars={sorted(liars)}"
-        violations.add_violation("muting", message)
+    if muted - liars:
+        violations.add_violation("muting", f"muted={sorted(muted)}; expected only liars={sorted(liars)}")
+    for validator_index in sorted(select_expected_validators(scenario)):
+        check_last_process(validator_index, samples_by_validator.get(validator_index, []), forkers, violations)
     heap_bytes = max((int(row["heap_after_gc_bytes"] or 0) for row in rows), default=0)
-    if not rows:
-        violations.add_violation("complete_record", "no honest validator has a sample")
-    # 0 means that no collection ran: everything fit in the first young generation, which is below the limit.
-    if heap_bytes > MAX_HEAP_BYTES:
-        violations.add_violation("bounded_heap", f"heap_after_gc_bytes={heap_bytes}; expected at most {MAX_HEAP_BYTES}")
+    if not 0 < heap_bytes <= MAX_HEAP_BYTES:
+        violations.add_violation("bounded_heap", f"heap_after_gc_bytes={heap_bytes}; expected 1 to {MAX_HEAP_BYTES}")
     return sorted(muted), heap_bytes
 
 
@@ -207,6 +225,7 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         "submission_count": sum(shard["submission_count"] for shard in shards.values()),
         "receipt_count": sum(gateway["count"] for shard in shards.values() for gateway in shard["gateways"].values()),
         "refusal_counts": sum((Counter(shard["refusal_counts"]) for shard in shards.values()), Counter()),
+        "refused_members": sorted({member for shard in shards.values() for member in shard["refused_members"]}),
         "order_count": len(orders),
         "block_count": check_blocks(records, violations),
         "rehashed_entry_count": sum(order["whole_entry_count"] for order in orders.values()),

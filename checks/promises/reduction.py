@@ -123,6 +123,7 @@ class GatewayReducer(Reducer):
         self.open_submissions = defaultdict(dict)
         self.refusal_counts = Counter()
         self.refusal_counts_by_second = Counter()
+        self.refused_members = set()
         self.submission_count = 0
         # By the second of the scheduled send: receipt count by latency bucket.
         self.latencies = defaultdict(Counter)
@@ -134,10 +135,11 @@ class GatewayReducer(Reducer):
         self.checkpoints.append(b64decode(text))
         self.headers.append(wire.decode_header(self.checkpoints[-1]))
 
-    def read_refuse(self, time_micros, _gateway_index, error_code):
+    def read_refuse(self, time_micros, gateway_text, error_code):
         self.refusal_counts[error_code] += 1
         if error_code != "GATEWAY_STOPPED":
             self.refusal_counts_by_second[int(time_micros) // 1_000_000] += 1
+            self.refused_members.add(self.gateways[int(gateway_text)][1])
 
     def read_submit(self, time_micros, gateway_text, sequence_text, payload):
         gateway_index, sequence = int(gateway_text), int(sequence_text)
@@ -178,6 +180,7 @@ class GatewayReducer(Reducer):
             "submission_count": self.submission_count,
             "refusal_counts": self.refusal_counts,
             "refusal_counts_by_second": self.refusal_counts_by_second,
+            "refused_members": sorted(self.refused_members),
             "latencies": self.latencies,
         }
 

@@ -6,16 +6,25 @@ import subprocess
 from pathlib import Path
 
 from check_records import compare_directory, reduce_directory
+from generate_scenario import generate_scenario
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 SCENARIO_DIRECTORY = REPOSITORY_ROOT / "scenarios" / "promises"
 MAX_SHIFT_SECONDS = 0.5
+# These slow the rounds down to lower the capacity, and exceed it, so their latency is only reported.
+OVERLOADED_SCENARIOS = ("overload", "fairness")
+# In fairness.json it offers about half of an equal share of the capacity, and its own validator is killed.
+LIGHT_MEMBER = 3
+# With the default size, these short runs end before the first collection, and bounded_heap would measure nothing.
+YOUNG_GENERATION_OPTION = "-Xmn48m"
 
 
 def vary_scenario(scenario, seed):
-    """Renumbers the validators and shifts the fault times. Equal times stay equal, and their order stays."""
+    """Shifts the fault times, and renumbers the validators unless members differ. Equal times stay equal."""
     generator = random.Random(seed)
     indexes = generator.sample(range(scenario["validator_count"]), scenario["validator_count"])
+    if "gateway_counts" in scenario["load"]:
+        indexes.sort()
     shifts = {}
     for fault in scenario["faults"]:
         if "validators" in fault:
@@ -29,18 +38,21 @@ def vary_scenario(scenario, seed):
 def run_scenario(name, seed, output_directory, base_port, checks_latency):
     """Returns the verdict. A failure of the lab's own check is a further violation."""
     scenario_file = output_directory / "scenario.json"
-    scenario = vary_scenario(json.loads((SCENARIO_DIRECTORY / f"{name}.json").read_text()), seed)
+    if name == "random":
+        scenario = generate_scenario(seed)
+    else:
+        scenario = vary_scenario(json.loads((SCENARIO_DIRECTORY / f"{name}.json").read_text()), seed)
     scenario_file.write_text(json.dumps(scenario))
     command = [REPOSITORY_ROOT / "nauset-lab", "run", scenario_file, "--output-dir", output_directory]
-    command += ["--record-stride=1", f"--base-port={base_port}"]
+    command += ["--record-stride=1", f"--base-port={base_port}", f"--jvm-option={YOUNG_GENERATION_OPTION}"]
     with (output_directory / "lab.log").open("w") as log_file:
         exit_code = subprocess.run(command, stdout=log_file, stderr=log_file, check=False).returncode
     reduce_directory(output_directory, keeps_records=True)
-    verdict = compare_directory(scenario_file, output_directory, checks_latency)
+    verdict = compare_directory(scenario_file, output_directory, checks_latency and name not in OVERLOADED_SCENARIOS)
     if exit_code != 0:
         verdict["violations"]["lab_run"] = f"exit_code={exit_code}; see {output_directory / 'lab.log'}"
-    if name == "overload" and "OVERLOADED" not in verdict["refusal_counts"]:
+    if name in OVERLOADED_SCENARIOS and "OVERLOADED" not in verdict["refusal_counts"]:
         verdict["violations"]["coverage"] = "nothing was refused, so the scenario caused no overload"
-    if name == "overload" and verdict["max_heap_bytes"] == 0:
-        verdict["violations"]["heap_coverage"] = "max_heap_bytes=0; expected at least one collection under overload"
+    if name == "fairness" and LIGHT_MEMBER in verdict["refused_members"]:
+        verdict["violations"]["fair_share"] = f"member={LIGHT_MEMBER} was refused within its share"
     return verdict

@@ -111,14 +111,15 @@ class ClientCheck:
                 self.outcomes.append(line.rstrip("\n").split("\t"))
                 count -= 1
 
-    def pipe_payments(self, gateway_index):
-        """Feeds submit for several seconds, so that it spans the crashes."""
-        payloads = [f"gateway {gateway_index} pays {index}" for index in range(PIPED_LINE_COUNT)]
-        command = [REPOSITORY_ROOT / "nauset", "submit", "--config", self.directory / f"gateways/{gateway_index}.toml"]
-        output_file = self.directory / f"receipts-{gateway_index}.jsonl"
+    def pipe_payments(self, config_file, payload_source):
+        """Feeds submit slowly, so that it spans the crashes."""
+        payloads = []
+        command = [REPOSITORY_ROOT / "nauset", "submit", "--config", config_file]
+        output_file = self.directory / f"receipts-{config_file.stem}.jsonl"
         with output_file.open("w") as output:
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, text=True) as process:
-                for payload in payloads:
+                for payload in payload_source:
+                    payloads.append(payload)
                     print(payload, file=process.stdin, flush=True)
                     time.sleep(0.004)
         receipts = parse_lines(output_file.read_text())
@@ -130,7 +131,7 @@ class ClientCheck:
             == [wire.compute_hash(b"payload", p.encode()) for p in payloads]
             and all(earlier.position < later.position for earlier, later in zip(leaves, leaves[1:])),
             "receipt_order",
-            f"submit of gateway={gateway_index} has exit_code={process.returncode}, receipt_count={len(leaves)}; "
+            f"submit with {config_file.name} has exit_code={process.returncode}, receipt_count={len(leaves)}; "
             "expected one receipt per line, with ascending positions",
         )
 
@@ -142,7 +143,14 @@ class ClientCheck:
                 return len(calls)
 
             self.read_outcomes(library_user, send_calls(create_calls([1], self.generator)))
-            pipes = [executor.submit(self.pipe_payments, gateway_index) for gateway_index in (0, 1)]
+            pipes = [
+                executor.submit(
+                    self.pipe_payments,
+                    self.directory / f"gateways/{gateway_index}.toml",
+                    [f"gateway {gateway_index} pays {index}" for index in range(PIPED_LINE_COUNT)],
+                )
+                for gateway_index in (0, 1)
+            ]
             time.sleep(3)
             os.kill(self.process_ids[0], signal.SIGKILL)
             self.read_outcomes(library_user, send_calls(create_calls([0, 2], self.generator)))
@@ -183,8 +191,8 @@ class ClientCheck:
                 f"stdout={result.stdout!r}, stderr={result.stderr!r}; expected a failure that names {cause}",
             )
 
-    def read_order(self):
-        """Returns the leaves up to a last instruction, which all validators must print alike."""
+    def read_order(self, validator_indexes):
+        """Returns the leaves up to a last instruction, which these validators must print alike."""
         last_receipt = json.loads(
             run_checked("submit", "--config", self.directory / "gateways/0.toml", input_text="last")
         )
@@ -198,9 +206,7 @@ class ClientCheck:
             last_receipt["position"] + 1,
         ]
         with ThreadPoolExecutor() as executor:
-            orders = list(
-                executor.map(lambda index: run_checked(*arguments, "--validator", index), range(VALIDATOR_COUNT))
-            )
+            orders = list(executor.map(lambda index: run_checked(*arguments, "--validator", index), validator_indexes))
         self.check_condition(
             len(set(orders)) == 1, "same_blocks", "tail prints different entries for different validators"
         )
@@ -264,7 +270,7 @@ def check_clients(output_directory, base_port, seed):
         check.start_cluster()
         check.submit_around_crashes()
         check.check_unauthorized_clients()
-        order = check.read_order()
+        order = check.read_order(range(VALIDATOR_COUNT))
     finally:
         run_nauset("cluster", "stop", "--dir", directory)
     check.check_outcomes(order)

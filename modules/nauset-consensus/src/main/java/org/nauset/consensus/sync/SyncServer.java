@@ -46,8 +46,7 @@ public final class SyncServer {
     public SyncServer(int validatorCount, CorePorts ports) {
         this.ports = ports;
         archive = ports.store().getArchive();
-        long bytesPerMillisecond =
-                DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, Synchronizer.MAX_DOWNLOADS);
+        long bytesPerMillisecond = computeBytesPerMillisecond(validatorCount);
         budget = new ServingBudget(validatorCount, ports.clock(), bytesPerMillisecond, bytesPerMillisecond);
     }
 
@@ -81,6 +80,15 @@ public final class SyncServer {
         return waitingRequests.isEmpty() ? Long.MAX_VALUE : ports.clock().getMonotonicMillis() + POLL_INTERVAL_MILLIS;
     }
 
+    /** How long the request after a full reply waits for the budget while faultBound other peers flood. */
+    static long computeMaxWaitMillis(int validatorCount, int faultBound) {
+        return (faultBound + 1L) * PeerMessage.SYNC_REPLY_BYTES / computeBytesPerMillisecond(validatorCount);
+    }
+
+    private static long computeBytesPerMillisecond(int validatorCount) {
+        return DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, Synchronizer.MAX_DOWNLOADS);
+    }
+
     static long estimateBlockBytes(CertifiedBlock block) {
         BlockHeader header = block.getHeader();
         return BlockHeader.SIZE_BYTES
@@ -107,7 +115,8 @@ public final class SyncServer {
             if (parts.isEmpty() || part.entries().size() == block.entries().size()) {
                 parts.add(part);
             }
-            replyBytes += estimateBlockBytes(block);
+            // Charging each part for the whole block would delay the next part beyond the requester's timeout.
+            replyBytes += Math.min(estimateBlockBytes(block), PeerMessage.SYNC_REPLY_BYTES);
         }
         return new Reply(new BlockReply(request.requestId(), parts), replyBytes);
     }

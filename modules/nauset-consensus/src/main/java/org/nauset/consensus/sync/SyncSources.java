@@ -25,6 +25,7 @@ final class SyncSources {
         long availableMillis = Long.MIN_VALUE;
         long requestId;
         long requestMillis;
+        long deadlineMillis;
         boolean isBusy;
         /** Backfill asks for no height up to this one until absentUntilMillis. */
         long absentHeight;
@@ -35,6 +36,9 @@ final class SyncSources {
     private final CoreContext context;
     private final PeerHeights peerHeights;
     private final List<Source> sources;
+    /** A timeout discards the earlier parts of a block or snapshot, so a later part may also wait for the source's budget. */
+    private final long continuationTimeoutMillis;
+
     private long nextRequestId;
 
     SyncSources(CoreContext context, PeerHeights peerHeights) {
@@ -42,6 +46,10 @@ final class SyncSources {
         this.peerHeights = peerHeights;
         sources =
                 Stream.generate(Source::new).limit(context.getValidatorCount()).toList();
+        continuationTimeoutMillis = REQUEST_TIMEOUT_MILLIS
+                + SyncServer.computeMaxWaitMillis(
+                        context.getValidatorCount(),
+                        context.cluster().getGenesis().getFaultBound());
         nextRequestId = context.settings().randomSeed();
     }
 
@@ -64,6 +72,8 @@ final class SyncSources {
 
     void sendRequest(int peer, LongFunction<PeerMessage> requestFactory) {
         Source source = sources.get(peer);
+        source.deadlineMillis =
+                context.getNowMillis() + (source.isBusy ? continuationTimeoutMillis : REQUEST_TIMEOUT_MILLIS);
         source.isBusy = true;
         source.requestId = nextRequestId++;
         source.requestMillis = context.getNowMillis();
@@ -82,7 +92,7 @@ final class SyncSources {
     }
 
     boolean isOverdue(int peer) {
-        return context.getNowMillis() >= sources.get(peer).requestMillis + REQUEST_TIMEOUT_MILLIS;
+        return context.getNowMillis() >= sources.get(peer).deadlineMillis;
     }
 
     /** The peer has a gap at height too. It may hold later blocks, so it stays available but sorts after good sources. */

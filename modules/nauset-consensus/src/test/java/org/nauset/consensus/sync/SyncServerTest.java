@@ -1,0 +1,114 @@
+package org.nauset.consensus.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.BlockListener;
+import org.nauset.consensus.port.Clock;
+import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.consensus.port.ParentOverride;
+import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.envelope.EntryKind;
+
+/** All times are simulated. */
+class SyncServerTest implements TaskRunner {
+    private static final Bytes PAYLOAD = Bytes.wrap(new byte[32 << 10]);
+    private static final int ENTRY_COUNT = 2048;
+    private static final int HONEST_PEER = 0;
+
+    private final Queue<Runnable> completions = new ArrayDeque<>();
+    private final Map<Integer, BlockReply> repliesByPeer = new HashMap<>();
+    private long nowMillis;
+
+    @Override
+    public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
+        completions.add(() -> onResult.accept(task.get()));
+    }
+
+    /** A download starts again at the first entry after a timeout, so one late part would prevent it for ever. */
+    @ParameterizedTest
+    @CsvSource({"64, 0", "64, 21", "150, 49"})
+    void answersEveryPartOfALargeBlockWithinTheRequestersTimeout(int validatorCount, int flooderCount) {
+        SyncServer server = new SyncServer(validatorCount, createPorts(createLargeBlock()));
+        // The remainder of the timeout is for the transfer.
+        long maxWaitMillis = SyncServer.computeMaxWaitMillis(validatorCount, (validatorCount - 1) / 3) + 100;
+
+        for (int entryIndex = 0; entryIndex < ENTRY_COUNT; ) {
+            server.handleBlockRequest(HONEST_PEER, new BlockRequest(0, 1, entryIndex, 1));
+            long deadlineMillis = nowMillis + maxWaitMillis;
+            for (; !repliesByPeer.containsKey(HONEST_PEER) && nowMillis < deadlineMillis; nowMillis++) {
+                IntStream.rangeClosed(1, flooderCount)
+                        .forEach(peer -> server.handleBlockRequest(peer, new BlockRequest(0, 1, 0, 1)));
+                server.serveRequests();
+                while (!completions.isEmpty()) {
+                    completions.remove().run();
+                }
+            }
+            assertThat(repliesByPeer.keySet()).as("entryIndex=%d", entryIndex).contains(HONEST_PEER);
+            entryIndex += repliesByPeer
+                    .remove(HONEST_PEER)
+                    .parts()
+                    .getFirst()
+                    .entries()
+                    .size();
+        }
+    }
+
+    /** 64 MiB. The server reads only the sizes from its header. */
+    private static CertifiedBlock createLargeBlock() {
+        CertifiedBlock sample = new SampleValues(1).createBlock(1);
+        List<Entry> entries = LongStream.range(0, ENTRY_COUNT)
+                .mapToObj(index -> new Entry(index, EntryKind.INSTRUCTION, 0, Digest.ZERO, index, index, PAYLOAD))
+                .toList();
+        long payloadBytes = (long) ENTRY_COUNT * PAYLOAD.getLength();
+        BlockHeader header = new BlockHeader(
+                1, Digest.ZERO, 0, ENTRY_COUNT, payloadBytes, Digest.ZERO, Digest.ZERO, 0, Digest.ZERO, 0);
+        return new CertifiedBlock(
+                new Checkpoint(header, sample.checkpoint().signature()), List.of(), entries, sample.tree());
+    }
+
+    private CorePorts createPorts(CertifiedBlock block) {
+        BlockArchive archive = createStub(BlockArchive.class, _ -> block);
+        return new CorePorts(
+                createStub(Clock.class, _ -> nowMillis),
+                this,
+                createStub(
+                        PeerNetwork.class,
+                        arguments -> repliesByPeer.put((Integer) arguments[0], (BlockReply) arguments[1])),
+                createStub(ValidatorStore.class, _ -> archive),
+                createStub(EnvelopeQueue.class, _ -> null),
+                createStub(BlockListener.class, _ -> null),
+                createStub(ParentOverride.class, _ -> null));
+    }
+
+    /** The server calls at most one method of each port. */
+    private static <T> T createStub(Class<T> type, Function<Object[], @Nullable Object> handler) {
+        return Reflection.newProxy(type, (_, _, arguments) -> handler.apply(arguments));
+    }
+}

@@ -215,7 +215,9 @@ public final class ConsensusCore {
         }
         if (!synchronizer.isFarBehind()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
-            decideBatches();
+            if (!synchronizer.isDownloadingNextBlock()) {
+                decideBatches();
+            }
         }
         if (chain.executeBatch()) {
             deadlineMillis = context.getNowMillis();
@@ -325,7 +327,7 @@ public final class ConsensusCore {
                     header.weakParents());
             if (!forks.isMuted(header.creator())
                     && !state.getHistory().isOrdered(unit.getReference())
-                    && !synchronizer.isFarBehind()) {
+                    && !synchronizer.isCoveredByDownloads(header.round())) {
                 verification.handleAdmittedUnit(unit);
             }
         }

@@ -51,6 +51,10 @@ public final class Synchronizer {
     private long backfillHeight;
 
     private long targetHeight;
+
+    /** The cluster's height when this validator was last far behind. */
+    private long catchUpHeight;
+
     private long behindSinceMillis;
     private long fallbackMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
@@ -100,6 +104,20 @@ public final class Synchronizer {
         return peerHeights.getClusterHeight() > chain.getDecidedHeight() + LAG_BLOCKS;
     }
 
+    /**
+     * True while the next block is one that a catch-up downloads, and blocks keep arriving. Deciding it here would check
+     * signatures whose attestations this validator missed, and the downloaded blocks and its next unit would wait for that.
+     */
+    public boolean isDownloadingNextBlock() {
+        return chain.getDecidedHeight() < catchUpHeight
+                && context.getNowMillis() < chain.getCertifiedMillis() + STALL_MILLIS;
+    }
+
+    /** True if downloaded blocks will most likely hold the units of round, so that attesting to them is waste. */
+    public boolean isCoveredByDownloads(long round) {
+        return isFarBehind() || round < catchUpHeight;
+    }
+
     /** The lowest height that backfill has yet to store, or 0. */
     public long getMissingBlockHeight() {
         long height = archive.findMissingHeight(1);
@@ -114,6 +132,9 @@ public final class Synchronizer {
         backfilledMillis.values().removeIf(millis -> millis < nowMillis - SyncSources.REQUEST_TIMEOUT_MILLIS);
         if (peerHeights.getHighestHeight() <= chain.getCertifiedHeight()) {
             behindSinceMillis = nowMillis;
+        }
+        if (isFarBehind()) {
+            catchUpHeight = peerHeights.getClusterHeight();
         }
         boolean isStalled = nowMillis >= getProgressMillis() + STALL_MILLIS;
         if (isStalled || isFarBehind()) {

@@ -25,6 +25,11 @@ final class InFlightLimit {
     private static final double RATE_TIME_CONSTANT_SECONDS = 4;
     /** Covers two failovers at the highest normal latency, so that only a cluster without a quorum reaches it. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /**
+     * A backlog of this age that has met a refusal must drain first. The windows do not show it while a link is new or
+     * unused, and whatever is admitted waits behind it.
+     */
+    private static final long MAX_BACKLOG_AGE_NANOS = TimeUnit.SECONDS.toNanos(4);
     /** The excess waits in the gateway. It refills the windows after a block, and adds a quarter to the latency. */
     private static final double LIMIT_TO_WINDOW_RATIO = 1.25;
     /** Keeps a stalled gateway able to submit. */
@@ -77,6 +82,9 @@ final class InFlightLimit {
     /** @param oldestAgeNanos of the oldest open envelope; 0 if there is none */
     int computeLimit(LinkSet links, long oldestAgeNanos, long nowNanos) {
         if (oldestAgeNanos > STALL_NANOS && !hasReceiptSince(nowNanos - STALL_NANOS)) {
+            return STALLED_LIMIT;
+        }
+        if (oldestAgeNanos > MAX_BACKLOG_AGE_NANOS && nowNanos - lastRefusalNanos < oldestAgeNanos) {
             return STALLED_LIMIT;
         }
         if (!isRefused(nowNanos)) {

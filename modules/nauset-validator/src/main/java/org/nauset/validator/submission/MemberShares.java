@@ -10,8 +10,13 @@ import java.util.function.IntToDoubleFunction;
  * heavy ones at every validator, however many validators those spread their load over, and also while its own is down.
  */
 final class MemberShares {
-    /** Keeps each member at its own validator, which is an equal share of the cluster, among members of equal use. */
-    private static final double OWN_WEIGHT_FACTOR = 32;
+    /**
+     * The own member's weight is multiplied by up to this, which reserves it an equal share of the cluster. The factor falls
+     * to MIN_OWN_FACTOR as the member becomes heavy; otherwise it would starve gateways that have failed over to here.
+     */
+    private static final double MAX_OWN_FACTOR = 32;
+
+    private static final double MIN_OWN_FACTOR = 2;
 
     /** A member has the lowest weight, 1, from this multiple of the mean rate on. */
     private static final double HEAVY_RELATIVE_RATE = 1.5;
@@ -43,8 +48,8 @@ final class MemberShares {
     void updateWeights(ClusterUsage usage) {
         for (int index = 0; index < weights.length; index++) {
             double unusedShare = Math.max(0, HEAVY_RELATIVE_RATE - usage.computeRelativeRate(index));
-            weights[index] =
-                    Math.pow(2, DOUBLINGS_PER_MEAN_RATE * unusedShare) * (index == ownIndex ? OWN_WEIGHT_FACTOR : 1);
+            double weight = Math.pow(2, DOUBLINGS_PER_MEAN_RATE * unusedShare);
+            weights[index] = index == ownIndex ? weight * Math.min(MAX_OWN_FACTOR, MIN_OWN_FACTOR * weight) : weight;
         }
     }
 

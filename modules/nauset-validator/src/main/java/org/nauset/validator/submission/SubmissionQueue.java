@@ -55,10 +55,10 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final UnitBudget unitBudget;
     private final ClusterUsage usage;
     private final MemberShares shares;
+    private final GatewayShares gatewayShares;
     private final PriorityQueue<Submission> queued = new PriorityQueue<>();
     private final IdentityHashMap<List<Envelope>, OwnUnit> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
-    private final Map<Digest, Integer> queuedCountsByGateway = new HashMap<>();
     private long outstandingCost;
     private long acceptedCount;
     private long duplicateCount;
@@ -85,6 +85,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         memberCount = genesis.getValidatorCount();
         usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
         shares = new MemberShares(memberCount, validatorIndex, usage);
+        gatewayShares = new GatewayShares(memberCount);
     }
 
     /**
@@ -158,8 +159,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
             submissions.add(queued.remove());
             envelopes.add(next.envelope);
             shares.recordTaken(next);
-            queuedCountsByGateway.computeIfPresent(
-                    next.envelope.getClientId(), (_, count) -> count == 1 ? null : count - 1);
+            gatewayShares.recordTaken(next);
         }
         if (!envelopes.isEmpty()) {
             inFlight.put(envelopes, new OwnUnit(submissions, unitBudget.recordCreation(nowMillis)));
@@ -239,11 +239,11 @@ public final class SubmissionQueue implements EnvelopeQueue {
         if (outstandingCost + cost > maxOutstandingCost) {
             return false;
         }
-        // A busy gateway must not keep the other gateways of its member out, so each may queue one envelope beyond the
+        // A busy gateway must not keep the other gateways of its member out, so those with few envelopes may exceed the
         // member's share. That delays only this member, and at most by as many full units again.
         double unitCount = unitBudget.computeQueueUnitCount();
         return shares.hasRoom(memberIndex, cost, unitBudget.getCost(), unitCount)
-                || (!queuedCountsByGateway.containsKey(gatewayId)
+                || (gatewayShares.isBelowShare(gatewayId, memberIndex)
                         && shares.getQueuedCost(memberIndex) < 2 * unitCount * parameters.maxUnitBytes());
     }
 
@@ -264,7 +264,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private void queueSubmission(Submission submission) {
         queued.add(submission);
         shares.recordQueued(submission);
-        queuedCountsByGateway.merge(submission.envelope.getClientId(), 1, Integer::sum);
+        gatewayShares.recordQueued(submission);
     }
 
     private synchronized List<Submission> releaseSubmissions(

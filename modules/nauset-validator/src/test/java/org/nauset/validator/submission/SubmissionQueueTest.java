@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.encoding.Bytes;
@@ -85,12 +84,15 @@ final class SubmissionQueueTest {
     }
 
     @Test
-    void admitsOneEnvelopeOfAnotherGatewayOfAMemberAboveItsShare() {
-        submitEnvelopes(0, Integer.MAX_VALUE);
-        assertThat(IntStream.range(0, 2)
-                        .mapToObj(sequence -> queue.submitEnvelope(
-                                envelopes.createEnvelope(1, sequence, 1, 100), 0, _ -> true, (_, _) -> {})))
-                .containsExactly(AdmissionResult.ACCEPTED, AdmissionResult.OVERLOADED);
+    void admitsAnotherGatewayOfAMemberAboveItsShareUpToHalfTheMean() {
+        int busyCount = submitEnvelopes(0, Integer.MAX_VALUE);
+        int count = 0;
+        while (queue.submitEnvelope(envelopes.createEnvelope(1, count, 1, 100), 0, _ -> true, (_, _) -> {})
+                == AdmissionResult.ACCEPTED) {
+            count++;
+        }
+        assertThat(count).isEqualTo(busyCount / 3 + 1);
+        assertThat(submitEnvelopes(0, 1)).isZero();
     }
 
     @Test

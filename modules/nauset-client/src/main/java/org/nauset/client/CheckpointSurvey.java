@@ -37,6 +37,8 @@ final class CheckpointSurvey {
     private static final int MIN_PROGRESS_BLOCK_COUNT = 2;
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    /** A healthy validator can take a second to accept a connection while it is busy with a stall's backlog. */
+    private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     /** TCP, TLS, the HTTP/2 preface and the call. */
     private static final int FIRST_REPLY_ROUND_TRIP_COUNT = 4;
     /** Used for a validator whose round trip has not been measured. */
@@ -106,7 +108,6 @@ final class CheckpointSurvey {
         private final ValidatorConnection connection;
         private final ValidatorHealth health;
         private boolean isWaiting;
-        private boolean hasReplied;
         private long sendNanos;
         /** When the last status arrived, or else when the survey began. */
         private long statusNanos = startNanos;
@@ -131,8 +132,7 @@ final class CheckpointSurvey {
         void markIfLagging(long nowNanos) {
             long halfTimeoutNanos = context.getProgress().getTimeoutNanos() / 2;
             long replyNanos = FIRST_REPLY_ROUND_TRIP_COUNT * Math.min(health.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS);
-            // A validator that has replied before is more likely busy with the handshakes of this failover than silent.
-            boolean isSilent = nowNanos - statusNanos > (hasReplied ? 4 : 1) * halfTimeoutNanos + replyNanos;
+            boolean isSilent = nowNanos - statusNanos > Math.max(MIN_SILENCE_NANOS, halfTimeoutNanos) + replyNanos;
             if ((isBehind || isSilent)
                     && !health.hasDeliveredSince(nowNanos - halfTimeoutNanos)
                     && health.markLagging(nowNanos)) {
@@ -147,7 +147,6 @@ final class CheckpointSurvey {
         private void handleStatus(@Nullable ValidatorStatus status, @Nullable Throwable failure) {
             isWaiting = false;
             if (status != null) {
-                hasReplied = true;
                 statusNanos = System.nanoTime();
             }
             isStuck = false;

@@ -1,20 +1,51 @@
 package org.nauset.lab.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.nauset.cli.jvm.ValidatorJvm;
 
 /** JVM options for many processes on one machine. They follow, and override, the options of a production validator. */
 final class JvmSizing {
     /** A validator's thread then has a ninth of the scheduling weight of a link emulator's. */
     private static final int SHARED_PROCESSOR_NICENESS = 10;
 
+    /**
+     * Every JVM compiles the same code. With the default inlining, 64 of them kept 10 of 32 cores busy with that for
+     * over a minute. These options give slower code much sooner (journal/one-machine-runs.md).
+     */
+    private static final List<String> SHARED_PROCESSOR_OPTIONS = List.of(
+            "-XX:-UseG1GC",
+            "-XX:+UseSerialGC",
+            "-XX:MaxInlineLevel=2",
+            "-XX:FreqInlineSize=35",
+            "-XX:InlineSmallCode=800",
+            "-XX:LoopOptsCount=5",
+            "-XX:LoopUnrollLimit=0",
+            "-XX:-UseLoopPredicate",
+            "-XX:Tier4InvocationThreshold=15000",
+            "-XX:Tier4MinInvocationThreshold=2000",
+            "-XX:Tier4CompileThreshold=40000");
+
     private JvmSizing() {}
+
+    static List<String> createValidatorOptions(int validatorCount) {
+        List<String> options = new ArrayList<>(ValidatorJvm.createMachineShareOptions(validatorCount));
+        if (exceedsProcessorCount(validatorCount)) {
+            options.addAll(SHARED_PROCESSOR_OPTIONS);
+        }
+        return options;
+    }
 
     /**
      * A real network does not wait for a processor. Among the threads of many validators, the few of a link emulator
      * would, and their lateness adds to every hop (journal/one-machine-runs.md).
      */
     static int computeValidatorNiceness(int validatorCount) {
-        return validatorCount > Runtime.getRuntime().availableProcessors() ? SHARED_PROCESSOR_NICENESS : 0;
+        return exceedsProcessorCount(validatorCount) ? SHARED_PROCESSOR_NICENESS : 0;
+    }
+
+    private static boolean exceedsProcessorCount(int validatorCount) {
+        return validatorCount > Runtime.getRuntime().availableProcessors();
     }
 
     /** A collector pause, or the first use of a heap page, would delay every link (journal/link-emulation.md). */

@@ -19,7 +19,6 @@ import org.nauset.cli.cluster.ReadinessProbe;
 import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.cli.cluster.ValidatorProcesses;
-import org.nauset.cli.jvm.ValidatorJvm;
 import org.nauset.lab.network.LinkPlan;
 import org.nauset.lab.process.Directories;
 import org.nauset.lab.process.MetricsSample;
@@ -79,7 +78,7 @@ final class LocalRun implements AutoCloseable {
     void startCluster(@Nullable Integer requestedBasePort, List<String> extraJvmOptions)
             throws IOException, InterruptedException {
         int validatorPortCount = ValidatorAddresses.PORTS_PER_VALIDATOR * scenario.validatorCount();
-        List<String> jvmOptions = new ArrayList<>(ValidatorJvm.createMachineShareOptions(scenario.validatorCount()));
+        List<String> jvmOptions = new ArrayList<>(JvmSizing.createValidatorOptions(scenario.validatorCount()));
         jvmOptions.addAll(extraJvmOptions);
         int basePort = portReservation.reservePorts(requestedBasePort, validatorPortCount + 1);
         DealtCluster cluster = writeCluster(basePort, basePort + validatorPortCount);

@@ -32,12 +32,9 @@ public final class ValidatorProcesses {
     /** Starts a process that outlives this one, without waiting for it. */
     public static Process startValidator(Path configFile, Path logFile, List<String> extraJvmOptions)
             throws IOException {
-        return createProcessBuilder(configFile, logFile, extraJvmOptions).start();
-    }
-
-    public static ProcessBuilder createProcessBuilder(Path configFile, Path logFile, List<String> extraJvmOptions) {
         List<String> arguments = List.of("validator", "run", CONFIG_OPTION, configFile.toString());
-        return ValidatorJvm.createProcessBuilder(extraJvmOptions, MAIN_CLASS, arguments, logFile);
+        return ValidatorJvm.createProcessBuilder(extraJvmOptions, MAIN_CLASS, arguments, logFile)
+                .start();
     }
 
     /** Returns the validator processes of this machine, by the real path of their configuration file. */

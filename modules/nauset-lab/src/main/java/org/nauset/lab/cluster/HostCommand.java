@@ -133,7 +133,6 @@ public final class HostCommand implements Callable<Integer> {
                 PreparedCluster.getMetricsAddress(cluster.genesis(), validatorIndex),
                 ValidatorSetup.resolveOutputDirectory(outputDirectory, validatorIndex),
                 jvmOptions,
-                0,
                 restartsAfterCrash);
         installValidator(setup, cluster);
         prepareAotCache();

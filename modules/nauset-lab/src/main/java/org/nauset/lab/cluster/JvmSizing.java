@@ -6,9 +6,6 @@ import org.nauset.cli.jvm.ValidatorJvm;
 
 /** JVM options for many processes on one machine. They follow, and override, the options of a production validator. */
 final class JvmSizing {
-    /** A validator's thread then has a ninth of the scheduling weight of a link emulator's. */
-    private static final int SHARED_PROCESSOR_NICENESS = 10;
-
     /**
      * Every JVM compiles the same code. With the default inlining, 64 of them kept 10 of 32 cores busy with that for
      * over a minute. These options give slower code much sooner (journal/one-machine-runs.md).
@@ -30,22 +27,10 @@ final class JvmSizing {
 
     static List<String> createValidatorOptions(int validatorCount) {
         List<String> options = new ArrayList<>(ValidatorJvm.createMachineShareOptions(validatorCount));
-        if (exceedsProcessorCount(validatorCount)) {
+        if (validatorCount > Runtime.getRuntime().availableProcessors()) {
             options.addAll(SHARED_PROCESSOR_OPTIONS);
         }
         return options;
-    }
-
-    /**
-     * A real network does not wait for a processor. Among the threads of many validators, the few of a link emulator
-     * would, and their lateness adds to every hop (journal/one-machine-runs.md).
-     */
-    static int computeValidatorNiceness(int validatorCount) {
-        return exceedsProcessorCount(validatorCount) ? SHARED_PROCESSOR_NICENESS : 0;
-    }
-
-    private static boolean exceedsProcessorCount(int validatorCount) {
-        return validatorCount > Runtime.getRuntime().availableProcessors();
     }
 
     /** A collector pause, or the first use of a heap page, would delay every link (journal/link-emulation.md). */

@@ -220,7 +220,6 @@ final class LocalRun implements AutoCloseable {
                 PreparedCluster.getMetricsAddress(cluster.genesis(), validatorIndex),
                 ValidatorSetup.resolveOutputDirectory(outputDirectory, validatorIndex),
                 jvmOptions,
-                JvmSizing.computeValidatorNiceness(scenario.validatorCount()),
                 false);
         supervisors.add(new ValidatorSupervisor(setup, clock));
     }

@@ -22,20 +22,17 @@ final class ValidatorProcess {
     ValidatorProcess(ValidatorSetup setup) throws IOException {
         Path configFile = setup.layout().getValidatorConfigFile(setup.validatorIndex());
         needsOrigin = LabValidatorMain.isNeeded(setup.scenario(), setup.validatorIndex());
-        ProcessBuilder builder = needsOrigin
+        process = needsOrigin
                 ? ValidatorJvm.createProcessBuilder(
-                        setup.jvmOptions(),
-                        LabValidatorMain.class.getName(),
-                        List.of(
-                                configFile.toString(),
-                                setup.scenarioFile().toString(),
-                                setup.preparedDirectory().toString()),
-                        setup.getLogFile())
-                : ValidatorProcesses.createProcessBuilder(configFile, setup.getLogFile(), setup.jvmOptions());
-        if (setup.niceness() > 0) {
-            builder.command().addAll(0, List.of("nice", "-n", Integer.toString(setup.niceness())));
-        }
-        process = builder.start();
+                                setup.jvmOptions(),
+                                LabValidatorMain.class.getName(),
+                                List.of(
+                                        configFile.toString(),
+                                        setup.scenarioFile().toString(),
+                                        setup.preparedDirectory().toString()),
+                                setup.getLogFile())
+                        .start()
+                : ValidatorProcesses.startValidator(configFile, setup.getLogFile(), setup.jvmOptions());
     }
 
     long getStartUnixMillis() {

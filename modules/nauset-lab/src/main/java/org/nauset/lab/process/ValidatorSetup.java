@@ -11,7 +11,6 @@ import org.nauset.protocol.file.NetworkAddress;
  *
  * @param layout holds its configuration, keys and data
  * @param outputDirectory receives its log and samples
- * @param niceness how far its scheduling priority is below that of the lab
  * @param restartsAfterSignal true if an exit by a signal that the lab did not send is an external crash, and not a
  *     violation
  */
@@ -24,7 +23,6 @@ public record ValidatorSetup(
         NetworkAddress metricsAddress,
         Path outputDirectory,
         List<String> jvmOptions,
-        int niceness,
         boolean restartsAfterSignal) {
 
     /** Returns a validator's directory below the output directory of a run or a host. */

@@ -17,6 +17,7 @@ public final class PendingUnits {
     /** Shared equally by the peers; at 64 validators it holds about 100 rounds of the standard load. */
     private static final long TOTAL_BYTES = 160L << 20;
 
+    private final int faultBound;
     private final long maxBytesPerPeer;
     private final SlotTable<PendingUnit> units;
     private final SlotTable<PendingUnit> waiters;
@@ -27,6 +28,7 @@ public final class PendingUnits {
         int validatorCount = genesis.getValidatorCount();
         maxBytesPerPeer =
                 Math.max(TOTAL_BYTES / validatorCount, 4L * genesis.parameters().maxUnitBytes());
+        faultBound = genesis.getFaultBound();
         units = new SlotTable<>(validatorCount);
         waiters = new SlotTable<>(validatorCount);
         unitsByPeer = Stream.<NavigableMap<UnitReference, PendingUnit>>generate(TreeMap::new)
@@ -53,6 +55,11 @@ public final class PendingUnits {
     public @Nullable PendingUnit findNewestUnit(int peer) {
         Map.Entry<UnitReference, PendingUnit> entry = unitsByPeer.get(peer).lastEntry();
         return entry == null ? null : entry.getValue();
+    }
+
+    /** True if the pending units of round prove that an honest validator has reached it. */
+    boolean isRoundReached(long round) {
+        return units.getCreatorCount(round) > faultBound;
     }
 
     public boolean isEmpty() {

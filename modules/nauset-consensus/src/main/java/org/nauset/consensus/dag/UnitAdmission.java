@@ -17,7 +17,8 @@ public final class UnitAdmission {
     /**
      * A pending unit is dropped this long after it arrived or the quorum round last advanced towards it, and is fetched
      * again if anything still needs it. Counting from arrival alone would drop the broadcasts that a lagging validator
-     * receives while it fetches older rounds, so it would have to fetch every round and never catch up.
+     * receives while it fetches older rounds, so it would have to fetch every round and never catch up. Only rounds
+     * that an honest validator has reached count as approached, so a flood of future units still expires.
      */
     private static final long PENDING_TIMEOUT_MILLIS = 10_000;
     /** While the disk is this far behind, received units are dropped. It is over a second of the highest load. */
@@ -127,7 +128,9 @@ public final class UnitAdmission {
         retriedQuorumRound = graph.getQuorumRound();
         for (PendingUnit pending : pendingUnits.listUnits()) {
             UnitReference reference = pending.getReference();
-            if (hasAdvanced && reference.round() > retriedQuorumRound) {
+            if (hasAdvanced
+                    && reference.round() > retriedQuorumRound
+                    && pendingUnits.isRoundReached(reference.round())) {
                 pending.progressMillis = nowMillis;
             }
             if (pending.progressMillis < expiryMillis

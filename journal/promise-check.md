@@ -34,8 +34,7 @@ Latency was reported and not judged. The commands for many hosts were tried with
 | `submit` keeps the input order across failovers | 2 x 3,000 lines through a kill of one validator and of all | Held |
 | Timestamps never decrease; the wire format suffices to verify | `clock_skew`; the checker itself | Held on the first attempt |
 
-Not checked: retention and archives, damaged segments, enrolment, reader revocation, an unpinned reader's failover, fair
-shares under overload, the connection limits, and the key ceremony.
+That first check left out several promises. The [second check](#second-check) covers most of them.
 
 ## Instructions without an outcome
 
@@ -88,3 +87,50 @@ and requeues in the order of rounds. A forgotten unit is detected at the next re
 `progress_outcomes` detects it unless the validator is exempt. Two limits remain, both only with `gc_depth` up to 4 (a third
 of the seeds). The threshold of 200 counts envelopes, not units, so a few late units can exempt a validator for the rest of
 the run. And for an exempt validator, neither check detects an envelope that is lost inside `SubmissionQueue`.
+
+## Second check
+
+It covered the changes after `527e932`, and was again made by someone who wrote none of them.
+
+### Gaps in the check
+
+| Promise or weakness | Change |
+|---|---|
+| Retention, archives, a damaged segment, enrolment, a reader's failover and revocation | The part `storage` |
+| A member within its share is not refused | The part `fairness` |
+| The schedules were fixed | The part `random` draws one from the seed. |
+| Refusals did not count against promise 4, so refusing could hide a stall | They count as late. |
+| One honest validator's knowledge of a forker sufficed | Every running honest validator must have muted it. |
+| Nothing required a restarted validator to vote again | The rule `rejoined` |
+| With the AOT cache, most runs ended before the first collection, and `bounded_heap` failed on a heap of 0 | Accepting 0 was tried first. It made the rule vacuous in three of four parts, so the runs use a small young generation instead. |
+
+Still not checked on real processes by this check: the connection limits, the key ceremony and an outage of 10 minutes.
+
+### Defects found by reading the changes
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A large block could never be downloaded. The new serving budget charged each 2 MiB part for the whole block, so the next part waited beyond the requester's 3 s, and the download restarted. | By calculation, above 50 MB, or above 4 MiB while 21 peers flood. `SyncServerTest` failed with 0, 21 and 49 flooders. | A part costs its size, and a later part's timeout includes the budget's longest wait. |
+| A stale AOT cache could run old code. Its name covered only the jars' paths, sizes and times, which reproducible builds can keep equal. | With a one-class jar, JDK 25 ran the cached class after the jar was replaced, even with a new modification time. | The name covers the content of the own jars. A cache is discarded if they change during its training. |
+| The cache was loaded from a directory that other users may write, if `NAUSET_AOT_CACHE_DIR` named one. | Only the file's owner was checked. | The file and its directory must be private. |
+
+Two weaknesses remain, both by calculation:
+
+- A source serves only its newest snapshot, so a download must end within one snapshot interval. Today's snapshots need one
+  part. Lying members can register enough clients for 20 MB, and with flooding no lagging validator could then download it.
+  Keeping a snapshot per requester would cost f snapshots of heap. Falling back to blocks was not tried.
+- Three alerts per sender and forker raise what liars can make every validator store for about 350 heights fivefold: to about
+  20 MB of certificates at n = 64, and 110 MB at n = 150, with several times that on the heap.
+
+No defect was found in the snapshot and retention rules, the verifier assignment, the gap limit, the deferred index, or the
+client's parallel signing and failover.
+
+### Changes to existing tests
+
+| Test | Verdict |
+|---|---|
+| `OverloadControlTest` | The original limits are back (onset p99 8 s, steady 3 s, no refusal by any validator, no retry), with the original workloads and seed. All 12 cases pass. |
+| `SeededRunTest` lost seven seeds | They were not removed to get a pass: all pass. They are restored, with three later ones. |
+| `StarvationTest`, `SkippedBlockTest`, `AlertDurabilityTest` | Six fixes were removed at once: pending expiry, the parent deadline, uncertified old units, the snapshot fallback, the snapshot confirmation and the second alert. The test of each failed. |
+| `UnitPayloadBuilderTest`, `SubmissionQueueTest` | One bound and one payload size follow the halved unit size. Equally strict. |
+| `TimedRunTest`, `LoadShardTest`, `ResourceFailureTest` | Stricter |

@@ -1,35 +1,28 @@
 package org.nauset.cli;
 
-import java.io.BufferedWriter;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import org.nauset.protocol.file.JsonDocuments;
 
 /** Buffered JSON lines on standard output. Unlike {@code System.out}, it reports a full disk or a closed pipe. */
 public final class StandardOutput implements AutoCloseable {
-    private final Writer writer = new BufferedWriter(
-            new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8), 64 << 10);
+    private final OutputStream stream = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
 
     public void writeJsonLine(Object document) {
-        writeLine(JsonDocuments.formatDocument(document, false));
+        writeEncodedLine(JsonDocuments.encodeDocument(document));
     }
 
     public void writeLine(String line) {
-        try {
-            writer.write(line);
-            writer.write('\n');
-        } catch (IOException e) {
-            throw createError(e);
-        }
+        writeEncodedLine(line.getBytes(StandardCharsets.UTF_8));
     }
 
     public void flush() {
         try {
-            writer.flush();
+            stream.flush();
         } catch (IOException e) {
             throw createError(e);
         }
@@ -39,6 +32,15 @@ public final class StandardOutput implements AutoCloseable {
     @Override
     public void close() {
         flush();
+    }
+
+    private void writeEncodedLine(byte[] line) {
+        try {
+            stream.write(line);
+            stream.write('\n');
+        } catch (IOException e) {
+            throw createError(e);
+        }
     }
 
     private static CommandException createError(IOException cause) {

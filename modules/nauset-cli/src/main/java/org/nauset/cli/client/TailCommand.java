@@ -1,7 +1,9 @@
 package org.nauset.cli.client;
 
 import java.time.Duration;
-import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
@@ -27,6 +29,8 @@ public final class TailCommand implements Runnable {
     /** How often a wait that is caused by a failure is reported. */
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
+    private static final Duration PRINT_CHECK_DELAY = Duration.ofMillis(200);
+
     @Mixin
     ConfigOption configOption;
 
@@ -40,6 +44,7 @@ public final class TailCommand implements Runnable {
     @Nullable
     Integer validatorIndex;
 
+    @SuppressWarnings("ArrayRecordComponent") // A line is only written.
     record EntryLine(
             long position,
             EntryKind kind,
@@ -49,7 +54,7 @@ public final class TailCommand implements Runnable {
             long ordinal,
             long height,
             long timestamp,
-            String payloadBase64) {
+            byte[] payloadBase64) {
 
         static EntryLine fromEntry(Entry entry, BlockHeader header) {
             return new EntryLine(
@@ -61,7 +66,7 @@ public final class TailCommand implements Runnable {
                     entry.ordinal(),
                     header.height(),
                     header.timestampMillis(),
-                    Base64.getEncoder().encodeToString(entry.payload().toByteArray()));
+                    entry.payload().toByteArray());
         }
     }
 
@@ -72,20 +77,28 @@ public final class TailCommand implements Runnable {
         try (ClientContext context = ClientContext.open(config);
                 EntryReader reader =
                         openReader(context, config.readCredentials(context.getGenesis(), CallerRole.READER));
-                StandardOutput output = new StandardOutput()) {
+                StandardOutput output = new StandardOutput();
+                ExecutorService printer = Executors.newSingleThreadExecutor()) {
+            // One block is printed while the next is verified; both take about equally long.
+            CompletableFuture<Void> printResult = CompletableFuture.completedFuture(null);
             long remainingCount = entryCount;
             while (remainingCount > 0) {
-                EntryBlock block = waitForBlock(reader);
+                EntryBlock block = waitForBlock(reader, printResult);
                 int printedCount =
                         (int) Math.min(remainingCount, block.entries().size());
-                for (Entry entry : block.entries().subList(0, printedCount)) {
-                    output.writeJsonLine(
-                            EntryLine.fromEntry(entry, block.checkpoint().header()));
-                }
-                output.flush();
+                printResult.join();
+                printResult = CompletableFuture.runAsync(() -> printEntries(output, block, printedCount), printer);
                 remainingCount -= printedCount;
             }
+            printResult.join();
         }
+    }
+
+    private static void printEntries(StandardOutput output, EntryBlock block, int printedCount) {
+        for (Entry entry : block.entries().subList(0, printedCount)) {
+            output.writeJsonLine(EntryLine.fromEntry(entry, block.checkpoint().header()));
+        }
+        output.flush();
     }
 
     private EntryReader openReader(ClientContext context, Credentials credentials) {
@@ -97,7 +110,13 @@ public final class TailCommand implements Runnable {
         return EntryReader.openPinned(context, credentials, fromPosition, validatorIndex);
     }
 
-    private static EntryBlock waitForBlock(EntryReader reader) {
+    private static EntryBlock waitForBlock(EntryReader reader, CompletableFuture<Void> printResult) {
+        // A failure to print ends the command even if no further block arrives.
+        EntryBlock nextBlock = reader.readBlock(PRINT_CHECK_DELAY);
+        if (nextBlock != null) {
+            return nextBlock;
+        }
+        printResult.join();
         ClientException reportedError = null;
         while (true) {
             EntryBlock block = reader.readBlock(REPORT_INTERVAL);

@@ -64,8 +64,21 @@ public final class JsonDocuments {
             return (isIndented ? MAPPER.writerWithDefaultPrettyPrinter() : MAPPER.writer())
                     .writeValueAsString(document);
         } catch (JsonProcessingException e) {
-            throw new IllegalStateException("cannot format " + document.getClass() + " as JSON", e);
+            throw createFormatError(document, e);
         }
+    }
+
+    /** Returns {@code document} on one line in UTF-8, without a final newline. A byte array becomes Base64. */
+    public static byte[] encodeDocument(Object document) {
+        try {
+            return MAPPER.writeValueAsBytes(document);
+        } catch (JsonProcessingException e) {
+            throw createFormatError(document, e);
+        }
+    }
+
+    private static IllegalStateException createFormatError(Object document, JsonProcessingException cause) {
+        return new IllegalStateException("cannot format " + document.getClass() + " as JSON", cause);
     }
 
     private static String describeFailure(JsonProcessingException failure) {

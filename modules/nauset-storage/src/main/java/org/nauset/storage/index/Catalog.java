@@ -45,10 +45,23 @@ public final class Catalog {
     /** Adds a segment that was read from disk, after all earlier ones. */
     public synchronized void addTable(SegmentTable table) {
         putSegment(table.number(), table.sizeBytes(), table.maxUnitRound());
-        for (BlockRow row : table.blocks()) {
-            if (hasSources(row) && isMissing(row.height())) {
-                addBlock(row);
+        List<BlockRow> rows = table.blocks();
+        int startIndex = 0;
+        while (startIndex < rows.size()) {
+            BlockRow first = rows.get(startIndex);
+            int endIndex = startIndex + 1;
+            if (hasSources(first) && isMissing(first.height())) {
+                // A day's log has millions of rows, nearly all of which continue the row before them.
+                long storedHeight = runs.findStoredHeight(first.height());
+                while (endIndex < rows.size()
+                        && rows.get(endIndex).height() == first.height() + endIndex - startIndex
+                        && rows.get(endIndex).height() != storedHeight
+                        && rows.get(endIndex).sourceSegments().equals(first.sourceSegments())) {
+                    endIndex++;
+                }
+                addBlocks(first, rows.get(endIndex - 1));
             }
+            startIndex = endIndex;
         }
     }
 
@@ -58,9 +71,7 @@ public final class Catalog {
     }
 
     public synchronized void addBlock(BlockRow row) {
-        runs.addBlock(row);
-        addDependency(row.getSegment(), row);
-        row.sourceSegments().forEach(number -> addDependency(number, row));
+        addBlocks(row, row);
     }
 
     public synchronized void setIndexBytes(long number, long indexBytes) {
@@ -166,6 +177,13 @@ public final class Catalog {
 
     public boolean hasPosition(long position) {
         return findRunByPosition(position) != null;
+    }
+
+    /** Adds consecutive blocks that have the same segment and the same source segments. */
+    private void addBlocks(BlockRow first, BlockRow last) {
+        runs.addBlocks(first, last);
+        addDependency(last.getSegment(), last);
+        last.sourceSegments().forEach(number -> addDependency(number, last));
     }
 
     private void addDependency(long number, BlockRow row) {

@@ -22,14 +22,15 @@ final class HeightRuns {
 
     private final RangeSet<Long> storedHeights = TreeRangeSet.create();
 
-    /** The block's height must not be stored. */
-    void addBlock(BlockRow row) {
-        Run run = new Run(row.getSegment(), row.height(), row.height(), row.firstPosition(), row.getEndPosition());
-        Run previous = findByHeight(row.height() - 1);
+    /** Adds the heights from first to last, which are in one segment. None of them must be stored. */
+    void addBlocks(BlockRow first, BlockRow last) {
+        Run run = new Run(
+                first.getSegment(), first.height(), last.height(), first.firstPosition(), last.getEndPosition());
+        Run previous = findByHeight(first.height() - 1);
         if (previous != null && previous.segment == run.segment) {
             run = joinRuns(previous, run);
         }
-        Run next = runsByHeight.get(row.height() + 1);
+        Run next = runsByHeight.get(last.height() + 1);
         if (next != null && next.segment == run.segment) {
             run = joinRuns(run, next);
         }
@@ -37,7 +38,7 @@ final class HeightRuns {
         if (run.endPosition > run.firstPosition) {
             runsByPosition.put(run.firstPosition, run);
         }
-        storedHeights.add(Range.closedOpen(row.height(), row.height() + 1));
+        storedHeights.add(Range.closedOpen(first.height(), last.height() + 1));
     }
 
     /** Keeps a run that extends to firstHeight. */

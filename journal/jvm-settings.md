@@ -23,3 +23,23 @@ on one validator delays only that validator's own gateways, since a round needs 
 **A wrong guess.** A large initial heap looked free. On these hosts the first use of a page costs about 5 s per GB: a load
 generator with ZGC and `-Xms4g` spent 20 s before it connected a gateway. So validators do not pre-touch their heap, and
 `-Xms` is no larger than the young generation needs.
+
+## Survivor regions
+
+**Problem.** At 128,000/s the heap after a collection rose from 360 to 600 MB every two minutes, and reached 3.2 GB on validators that
+lagged. The suspect was payloads kept for `gc_depth` rounds. That was wrong: the DAG releases them at execution, and on the four worst
+validators of two runs the full heap fell seven times, in one step, to 456 to 521 MB (full collections, presumably; there was no GC log). The rest was garbage. The survivor regions held 100 MB, less than
+the caches and the units in flight, so G1 promoted the excess at every collection.
+
+**Method.** The shared machine could not sustain 128,000/s, so a model stood in: 120 MB of permanent objects, a queue of payloads of
+a fixed size and about 580 MB/s of allocation, for 24 s on 2 vCPUs. One run each; the highest heap after a collection, in MB.
+
+| Options | Live heap 260 MB | Live heap 500 MB |
+|---|---|---|
+| Before | 653 and rising | 1,369 |
+| `G1MixedGCCountTarget=1` | 711 and rising | 1,117 |
+| **`SurvivorRatio=2`, `MaxTenuringThreshold=4`** | 261 | 950 once, then 607 |
+| All three and `TargetSurvivorRatio=90` | 261 | 692 |
+
+With the chosen options nothing is promoted in a steady state, so the heap after a collection is close to the live heap and the metric
+needed no change. On 22 hosts it was at most 260 MB through a partition and a restart, and 240 MB at 169,000/s in overload.

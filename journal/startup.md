@@ -1,0 +1,68 @@
+# Restart time
+
+**Problem.** On 64 hosts a validator that had been down for 10 minutes voted 11.2 s after its start; the target is 10 s. Its log
+gave 3.4 s for a start with an empty log, 3.9 s more for the replay, 0.7 s to open the ports and 3.1 s to catch up. It had used
+26 s of CPU time by then. In a local profile, more than half of the CPU time of a start was the JIT compiler's.
+
+The replay computes for only about 0.6 s locally, but it allocated so much that the process touched 820 MB. The open segment was
+read three times, each record into a new array: to find its end, to build its index and to replay its units. On those hosts the
+first use of a page costs about 5 s per GB (`jvm-settings.md`), which would explain the rest.
+
+**Method.** Time from `exec` to open ports, on 4 pinned vCPUs of a machine with a load average of about 55, three alternating
+runs. Both logs have 9,000 gateways. One is a 4-validator log with a full open segment, the other a 64-validator log at 2,000/s.
+
+| | Full segment, s | Peak resident, MB | 64 validators, s | CPU time, s |
+|---|---|---|---|---|
+| Before | 4.0, 4.7, 5.1 | 805 to 822 | 5.4, 3.0, 3.7 | 8.6 to 12.1 |
+| The four code changes | 3.2, 2.6, 2.6 | 404 to 417 | 3.7, 2.6, 3.0 | 7.8 to 10.3 |
+| Those and the AOT cache | 2.0, 2.2, 2.2 | 402 | 2.1, 1.6, 2.1 | 5.1 to 6.5 |
+
+The code changes were not timed one by one. In the profile before them they accounted for:
+
+| Change | Cost before |
+|---|---|
+| Scans reuse one buffer | 0.12 s and up to 256 MB |
+| The open segment's index is built after the validator votes | 0.25 s and over 128 MB |
+| picocli inspects only the named command | 0.26 s |
+| Native libraries load on other threads | 0.3 s |
+
+On 22 hosts, after 30 s of downtime, this build logged its replay as complete after 3.2 s and voted after 7.6 s.
+
+## The AOT cache
+
+| Option | Verdict |
+|---|---|
+| `-XX:+AutoCreateSharedArchive` | Not tried. It writes the archive at a normal exit, which a killed validator never has, and holds no method profiles. |
+| A cache in the release archive | Not tried. A cache is valid for one JDK build, and the operator supplies the JDK. |
+| **A training run on the installed machine** | 25 to 35 s and about 65 s of CPU time, once per build; 80 MB |
+
+The file name is a fingerprint of the JDK and the jars, so a stale cache is never even opened. A cache with altered bytes, a truncated
+cache and ZGC each gave a normal start without it. The JVM does not cache classes from signed jars, so ACCP and BouncyCastle still load
+the slow way, now beside the parsing of the genesis file. `-XX:-AOTReplayTraining` and `-XX:CICompilerCount=2` gained nothing in two
+noisy runs each.
+
+**A hope that failed.** The method profiles were meant to end refusals in a cold cluster. With the cache, 22 cold hosts at 40,000/s still
+refused 7,700 instructions in their first 5 s, and p99 was below 1 s from the fourth second on. There is no run of that cluster without
+the cache. Of three earlier 64-host runs at this rate, two refused nothing in their warm-up.
+
+## The catch-up
+
+In the 22-host run, 4.1 s passed between the snapshot and the first vote. Each time the lag fell to 24 blocks, the validator began to
+decide those heights itself. It had missed their attestations, so it had to check their signatures. That backlog stops unit creation, and a
+downloaded block waits for a local one of its height. It now neither decides nor attests below the height that the catch-up is
+downloading, as long as blocks keep arriving. A first version applied this to downloads after a stall too, and failed the test in which a
+validator learns many rounds at once. The cause is inferred from the samples, and the gain has not been measured by itself.
+
+Connecting to peers during the replay was not built. The first snapshot arrived 0.3 to 0.5 s after the ports opened, which bounds the gain.
+
+## The p99 that did not rise
+
+The run was reported as raising p99 from 404 to 496 ms during the catch-up. That was a misreading of its phases. The 496 ms belong to the
+10 minutes of downtime, and come from a slow period in their middle; the catch-up had 435 ms, like the seconds before the restart. Backfill
+needed no change.
+
+## A long log
+
+Opening reads one table per segment. With 12,000 synthetic tables of 150 blocks, a day of the standard load, it took 3.1, 2.6 and 3.5 s.
+Adding runs of consecutive blocks to the catalog at once made that 1.8, 1.4 and 1.6 s, and 3.2 s with an empty page cache. It is still linear
+in the log's size; a stored catalog would remove that, and was not built.

@@ -1,5 +1,8 @@
 # Client failover
 
+What happens when all near validators fail together is in [regional-failover.md](regional-failover.md), which also
+replaces the choice of a replacement below.
+
 ## Problem
 
 A gateway learns of censorship only by the absence of a receipt. A paused or overloaded cluster looks the same. With a

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Polls every validator's checkpoint while many receipts of this process are late. A newer verified checkpoint proves
  * that the cluster is running without the validators that lack it, and those are marked as lagging. While the whole
- * cluster is stalled no such checkpoint exists, so no gateway moves. See journal/client-failover.md.
+ * cluster is stalled no such checkpoint exists, so no gateway moves. See journal/regional-failover.md.
  *
  * <p>One instance covers one period of late receipts. Its state is confined to one event loop, except where noted.
  */

@@ -80,3 +80,5 @@ second still had a p50 of 2,085 ms.
 - Lateness could be counted in blocks instead of time, which would find censors during a slowdown. It was not tried,
   because full validators have been mistaken for censors before.
 - A gateway that has moved to a distant validator stays there until its own validator is usable again.
+- A cold start on 64 hosts at full load still marks healthy validators as silent (122 log lines in 4 s, from 6
+  processes). The mark ends at a validator's next current reply.

@@ -41,5 +41,10 @@ a fixed size and about 580 MB/s of allocation, for 24 s on 2 vCPUs. One run each
 | **`SurvivorRatio=2`, `MaxTenuringThreshold=4`** | 261 | 950 once, then 607 |
 | All three and `TargetSurvivorRatio=90` | 261 | 692 |
 
-With the chosen options nothing is promoted in a steady state, so the heap after a collection is close to the live heap and the metric
-needed no change. On 22 hosts it was at most 260 MB through a partition and a restart, and 240 MB at 169,000/s in overload.
+With the chosen options nothing is promoted in a steady state, so the heap after a collection is close to the live heap. On 64
+hosts at 128,000/s, the median validator's highest figure fell from 595 to 196 MB, and the worst was 866 MB.
+
+**Not enough in overload.** At three times capacity, three slow validators of 64 that lagged still reached 2.3 to 3.2 GB. Two of them then fell
+in one step to 334 and 347 MB; the third stayed near 2 GB, and whether that was garbage is unknown. A validator therefore now runs a full
+collection when more than 1 GiB remains after a young one. That is the pause which G1 would reach anyway, without first touching 2 GB of
+new pages, and it makes the figure exact where the bound is inconclusive. Larger regions, so that 2 MiB replies are not humongous, were not tried.

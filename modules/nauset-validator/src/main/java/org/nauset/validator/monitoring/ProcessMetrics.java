@@ -14,6 +14,7 @@ import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +22,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import javax.management.ListenerNotFoundException;
+import javax.management.NotificationEmitter;
+import javax.management.NotificationListener;
 
 /** Memory, open files, and CPU time of the process and of each thread pool. */
 public final class ProcessMetrics implements AutoCloseable {
@@ -31,6 +35,11 @@ public final class ProcessMetrics implements AutoCloseable {
 
     private final MetricRegistry metrics;
     private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
+    private final LiveHeapGauge liveHeap = new LiveHeapGauge(ProcessMetrics::computeHeapAfterGcBytes, System::gc);
+    private final NotificationListener collectionListener = (notification, handback) -> liveHeap.handleCollection();
+    private final List<NotificationEmitter> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .map(NotificationEmitter.class::cast)
+            .toList();
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Map<String, AtomicLong> cpuNanosByPool = new HashMap<>();
     private Map<Long, Long> sampledCpuNanosByThread = Map.of();
@@ -49,7 +58,8 @@ public final class ProcessMetrics implements AutoCloseable {
         metrics.addGauge(
                 "heap_after_gc_bytes",
                 "Heap in use after the latest garbage collection; an upper bound of the live heap.",
-                ProcessMetrics::computeHeapAfterGcBytes);
+                liveHeap::getHeapBytes);
+        collectors.forEach(collector -> collector.addNotificationListener(collectionListener, null, null));
         metrics.addGauge(
                 "heap_max_bytes",
                 "The limit of the heap.",
@@ -58,8 +68,11 @@ public final class ProcessMetrics implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws ListenerNotFoundException {
         gcMetrics.close();
+        for (NotificationEmitter collector : collectors) {
+            collector.removeNotificationListener(collectionListener);
+        }
     }
 
     /** Adds differences, so that the total of a pool does not fall when one of its threads ends. */
@@ -90,7 +103,7 @@ public final class ProcessMetrics implements AutoCloseable {
         return cpuNanos;
     }
 
-    private static double computeHeapAfterGcBytes() {
+    private static long computeHeapAfterGcBytes() {
         Set<String> heapPoolNames = ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getType() == MemoryType.HEAP)
                 .map(MemoryPoolMXBean::getName)

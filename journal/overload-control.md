@@ -9,12 +9,95 @@ bottleneck is shared, but each validator decides alone.
 
 ## Design
 
-- **Validators refuse by waiting time.** An envelope is refused if it would wait over 1 s for a unit. That does not depend
-  on finality latency.
-- **The own member has priority**, so spreading by heavy members cannot take a light member's validator from it.
-- **Unit size** is a fixed function of latency above 2.2 s, the same at every validator. Below that, faults may be the cause.
-- **A gateway limits itself only when validators refuse it**, to 1.25 times what they accept. It needs no knowledge of
-  other gateways.
+- **Validators refuse by waiting time.** An envelope is refused if it would wait over 1.5 s for a unit, or if its event
+  loop has spent 200 ms of one iteration on signatures. Neither depends on finality latency.
+- **A member's weight follows its use of the whole cluster**, which every validator reads from the certified blocks.
+- **Unit size** is a fixed function of the round duration once rounds diverge, and of latency above 2.2 s.
+- **A gateway limits itself when validators refuse it**, to 1.25 times what they accept. It needs no knowledge of other
+  gateways.
+
+This is the third design. The sections after [its weaknesses](#known-weaknesses) describe the earlier two.
+
+## What failed on 64 hosts
+
+The second design finalized 168,000 of 460,000/s, but light members lost up to 77% and p99 was 44 s. The guess was that
+the client threads were saturated. It was wrong: they used 0.3 cores per validator.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Slow validators dropped out | Rounds of 14 MB took 236 ms. Ten validators fell into catch-up, with heaps near 3 GB. | The default unit is half as large. A lagging validator answers `UNAVAILABLE`. |
+| Their light members had no priority elsewhere | The three worst light members were those of validators 14, 31 and 26, all in catch-up. At a heavy member's validator their weight was 1 against 256. | Weights from cluster-wide use |
+| Gateways signed a backlog before they saw a refusal | One load host held 1.2 million instructions and refused almost none for 10 s. | Limits for a late event loop, an old backlog and a new link |
+| They resent it whole | The median validator refused 14,200/s and accepted 3,200/s. A window became unlimited after 2 s. | The window doubles every 250 ms instead. |
+
+With those changes, 22 hosts finalized 169,000 of 540,000/s with heaps under 300 MB. Light members had 0.3% refused and a
+p99 of 1.5 to 2.4 s, except one with 9.2 s. The heavy members' p99 was still 24 to 32 s. Heavy validators held up to 1,500
+connections, so the probable cause is gateways that failed over in the cold start and met an own member with 32 times
+their weight. That factor now falls to 2 for a heavy own member, and a member's queue is shared among its gateways.
+[docs/performance.md](../docs/performance.md) has the current figures for many hosts.
+
+## The round duration as a second signal
+
+Under overload a round lasts as long as its units take to process, and the signal arrives after one round instead of six.
+Slow decisions leave it unchanged. `OverloadControlTest` has its original limits again (8 s at the onset, 3 s after it), and
+its model no longer retries, so every refusal counts.
+
+| Version | Onset p99 at 5,000, 20,000 and 64,000/s, s | Steady p99, s |
+|---|---|---|
+| Second design | 11.0, 8.7, 6.1 | 4.3, 3.5, 3.4 |
+| Third design without the round controller | 21.2, 11.8, 6.9 | 23.5, 3.6, 3.4 |
+| Third design (kept) | 7.6, 6.5, 3.9 | 2.6, 2.5, 2.6 |
+
+- Without retries, a 1 s stall at 140 ms rounds caused 3,598 refusals. The unit that took the backlog counted as lasting
+  demand; a mean over eight units left 1,084. A queue of 1.5 s that shrinks with the square of the budget left none. With
+  the cube, 2,051 remained.
+- The first version acted whenever rounds exceeded its target. By its formula, faults that hold rounds at 380 ms would have
+  cut units to 1/256 for no gain. It now waits for two rounds over 400 ms, and gives up if minimal units do not help.
+- A target of 10 MB per round was built for fast clusters, and removed when the default unit was halved.
+- CPU utilization was not tried: the median host was 77% busy at 128,000/s and 82% under overload.
+
+## Saturated client threads
+
+With few CPUs the client threads are the bottleneck after all, and the second design refused nothing at the validators.
+Two causes were found. The backlog waited in socket buffers, which the signature budget addresses. And Netty 4.2's epoll
+listener accepts one connection per iteration of its event loop, so gateways that failed over timed out in the listen
+backlog and never got back: 85 of 440 were connected.
+
+Four validators on three CPUs, `atlantic` links, on a machine with a load average of 55 to 80. Two members offer 250/s each.
+The total steps from 5,000 to 30,000/s, and seconds 15 to 40 after the step are measured. The versions ran alternately. The
+new one includes the client's failover changes of the same period. Throughput follows the machine's other load.
+
+| Version | Receipts/s | p99, s | Light members refused, of 12,500 | Their p99, s |
+|---|---|---|---|---|
+| Second design | 11,920; 14,386; 12,843 | 31; 29; 30 | 11,510; 9,443; 10,104 | 29; 29; 31 |
+| Third design | 16,310; 12,499; 20,472 | 11; 14; 5.2 | 0; 0; 0 | 1.6; 2.2; 1.1 |
+
+A harsher series confined warm validators to two CPUs under load, and then offered 24,000/s, about four times their capacity.
+Each row is one run, and the noise is large.
+
+| Version | Receipts/s | Unfinished | Light members refused | Their p99, s |
+|---|---|---|---|---|
+| Signature budget, one accept per iteration | 4,112 | 18,872 | 10,617 | Unfinished |
+| 128 accepts per iteration | 6,083 | 2,236 | 0 | 3.3 |
+| That, and a window that at most halves per refusal (rejected) | 4,766 | 16,808 | 2,296 | 12 |
+| That, and a budget only after a busy iteration (rejected) | 5,673 | 72,520 | 5,399 | Unfinished |
+| 128 accepts, gateway shares and the backlog limit (kept) | 5,159 | 0 | 1,308 | 7.7 |
+
+The halving window was meant to make gateways' shares converge, but it tripled the refusals. The conditional budget was meant
+to spare a cold start; probably iterations full of refusals counted as idle and turned it off.
+
+## Known weaknesses
+
+- What a sudden overload admits is signed and must drain. That took about 30 s in the runs above, and members within their
+  share can be refused meanwhile.
+- A client thread with about an eighth of a core cannot even refuse fast enough. Gateways then fail over, and their
+  handshakes add to the overload.
+- The signature budget can refuse in a cold start, while a check takes many times longer.
+- In a cluster that is short of CPU, light members share the slower rounds.
+- Once active, the round controller cannot tell overload from faults that hold rounds at 290 to 380 ms. It then keeps units
+  small, as the latency rule does above 2.2 s.
+- The quorum sets the pace, so a validator that is much slower than the median still falls behind.
+- A validator that includes a trickle of a small gateway's envelopes and refuses the rest looks like an overloaded one.
 
 ## Why the first design was replaced
 
@@ -23,7 +106,7 @@ overload. On 64 hosts at 40,000/s it refused 3 instructions without any fault an
 The same kill with the new design refused none, but the load generator's own stalls were removed in between, so the gain
 is not due to this change alone.
 
-## Results
+## Results of the second design
 
 Each figure is one run. In the model below, at capacities of 5,000, 20,000 and 64,000/s:
 
@@ -36,7 +119,7 @@ Each figure is one run. In the model below, at capacities of 5,000, 20,000 and 6
 Steady throughput is 100% in all rows, and light members see no refusal. So a cluster that is short of CPU pays about 2 s
 for not refusing under faults. The model test's limits rose accordingly, from 8 to 12 s and from 3 to 4.5 s. It now also
 retries refusals for 1.2 s, like the client, and counts only what the application would see.
-That is a weaker test; see [the independent check](#independent-check-of-the-model-test).
+That was a weaker test; see [the independent check](#independent-check-of-the-model-test).
 
 Seven real validators with units of 8 KiB, `atlantic` links, about 1,000 gateways and 7,500/s offered, on a machine with a
 load average of 65 to 90. The rows differ in two changes, measured together, and the uniform rows also in the light
@@ -67,10 +150,12 @@ different stages of the JVMs' warm-up, so the gain in p50 is uncertain.
 
 ## Independent check of the model test
 
-**`OverloadControlTest` is weaker than before, and the system fails the original test.** The original limits were not
-wrong: 3 s is the target. They were raised to fit the new design, and they have not been restored.
+This check concerned the second design.
 
-| Assertion | Original | Now | Measured at capacities of 5,000, 20,000 and 64,000/s |
+**`OverloadControlTest` was weaker than before, and the system failed the original test.** The original limits were not
+wrong: 3 s is the target. They were raised to fit the new design.
+
+| Assertion | Original | Loosened | Measured at capacities of 5,000, 20,000 and 64,000/s |
 |---|---|---|---|
 | Onset p99 | 8 s | 12 s (+50%) | 11.0, 8.7, 6.1 s: two of three miss the original limit |
 | Steady p99 | 3 s | 4.5 s (+50%) | 4.3, 3.5, 3.4 s: all three miss it |
@@ -93,7 +178,7 @@ Four other settings of `UnitBudget` were tried in the model, with retries. The r
 | 1,200 | 250 | 750, 32 | 10.5, 6.6, 3.6 | 2.7, 2.2, 1.9 | 2,423; 2,885; 150,888 |
 
 None meets both original limits at 5,000/s, and each causes refusals at the standard load, so the constants are unchanged.
-A fixed latency threshold cannot distinguish slow decisions from overload. A second signal, such as CPU saturation, is untried.
+A fixed latency threshold cannot distinguish slow decisions from overload.
 
 ## First design
 
@@ -148,14 +233,3 @@ about 2.4 s and p99 3 to 13 s. The light members had 50% and 58% of their instru
 from the client library's own limit, which allows 2.5 s of receipts, knows nothing of members, and stays in force once
 reached. The validators' target therefore moved to 1.5 s.
 That change has been measured only in the model.
-
-## Known weaknesses
-
-- What a sudden overload admits before the first late unit is signed and must drain, and members within their share can be
-  refused meanwhile. A stall and an overload look alike for that long.
-- A backlog ahead of admission causes no refusal; only 10 s without a receipt limits the gateway. Refusing by the lag of
-  the event loop, before the signature check, is the untried remedy.
-- In a cluster that is short of CPU, light members share the slower rounds.
-- If the mean latency exceeds 2.2 s for reasons other than load, units shrink until validators refuse.
-- Gateways with few open envelopes use one validator, so an overload leaves a light member's spare capacity unused.
-- A validator that includes a trickle of a small gateway's envelopes and refuses the rest looks like an overloaded one.

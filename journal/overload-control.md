@@ -34,6 +34,10 @@ With those changes, 22 hosts finalized 169,000 of 540,000/s with heaps under 300
 p99 of 1.5 to 2.4 s, except one with 9.2 s. The heavy members' p99 was still 24 to 32 s. Heavy validators held up to 1,500
 connections, so the probable cause is gateways that failed over in the cold start and met an own member with 32 times
 their weight. That factor now falls to 2 for a heavy own member, and a member's queue is shared among its gateways.
+
+The next run on 64 hosts still missed the target: 137,000 of 510,000/s were finalized, and light members had 1% refused.
+Of the 32, 21 had no refusal and a p99 under 3 s. Most refusals were at one site, where six of ten validators were in catch-up at some
+time; its light members had a p99 of 7 to 13 s. Two of them had a validator that stayed active, and that is unexplained.
 [docs/performance.md](../docs/performance.md) has the current figures for many hosts.
 
 ## The round duration as a second signal
@@ -96,6 +100,10 @@ to spare a cold start; probably iterations full of refusals counted as idle and 
 - In a cluster that is short of CPU, light members share the slower rounds.
 - Once active, the round controller cannot tell overload from faults that hold rounds at 290 to 380 ms. It then keeps units
   small, as the latency rule does above 2.2 s.
+- A gateway with fewer than 64 open envelopes limits itself when its validator refuses, instead of moving. With 21 of 64
+  validators killed at the standard load, one survivor held 861 connections, and about 5,500 instructions were refused in
+  four minutes; this is the probable cause.
+- A validator that returns from catch-up reports a very long latency, so its units start small and need seconds to grow.
 - The quorum sets the pace, so a validator that is much slower than the median still falls behind.
 - A validator that includes a trickle of a small gateway's envelopes and refuses the rest looks like an overloaded one.
 

@@ -61,6 +61,24 @@ class ByzantineUnitTest {
     }
 
     @Test
+    void futureUnitOfARoundThatNoHonestValidatorHasReachedExpires() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer peer = cluster.getByzantinePeer(3);
+        long futureRound = cluster.getStatus(0).certifiedHeight() + 350;
+        peer.network.send(0, peer.signUnitWithInventedParents(futureRound, Bytes.EMPTY));
+        cluster.runFor(1000);
+        long startRound = cluster.getStatus(0).quorumRound();
+        assertThat(cluster.getStatus(0).pendingBytes()).isPositive();
+
+        // The timeout is 10 s, and pending units are examined at least once a second.
+        cluster.runFor(11_000);
+        cluster.pauseRounds();
+
+        assertThat(cluster.getStatus(0).quorumRound()).isBetween(startRound + 100, futureRound - 1);
+        assertThat(cluster.getStatus(0).pendingBytes()).isZero();
+    }
+
+    @Test
     void peersThatLinkDifferentVariantsObtainAllOfThemAndTheProof() {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
         ByzantinePeer peer = cluster.getByzantinePeer(3);

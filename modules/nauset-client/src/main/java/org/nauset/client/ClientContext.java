@@ -201,7 +201,7 @@ public final class ClientContext implements AutoCloseable {
 
     /** The validators in the order in which a client of this member tries them. */
     public List<Integer> listValidators(Credentials credentials) {
-        return directory.listValidators(credentials.getCaller().memberIndex());
+        return directory.listValidators(credentials.getCaller().memberIndex(), System.nanoTime());
     }
 
     /** Must not be called from a receipt listener. */

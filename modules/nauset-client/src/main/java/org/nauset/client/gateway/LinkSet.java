@@ -257,6 +257,11 @@ final class LinkSet {
                 : Math.max(
                         envelopeRate.getRate(nowNanos) / ENVELOPES_PER_SECOND_PER_LINK,
                         congestedCount / CONGESTED_ENVELOPES_PER_LINK);
+        // However light, a gateway that is refused away from home tries a second validator, since others may crowd
+        // there.
+        if (!isOrdered && congestedCount > 0 && !isActive(selector.getHomeValidator())) {
+            neededCount = Math.max(2, neededCount);
+        }
         int targetCount =
                 (int) Math.min(Math.ceil(neededCount), context.getGenesis().getValidatorCount());
         if (targetCount > active.size()) {

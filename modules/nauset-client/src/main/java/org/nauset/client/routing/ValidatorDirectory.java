@@ -13,6 +13,9 @@ public final class ValidatorDirectory {
     /** Validators whose round trips differ by less than about this are equally near, so clients spread over them. */
     private static final long ROUND_TRIP_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** The gateways of failed validators spread over at least n / SPREAD_DIVISOR, since one survivor cannot carry a site. */
+    private static final int SPREAD_DIVISOR = 10;
+
     private final List<ValidatorHealth> healths;
     private final List<Integer> preferredValidators;
 
@@ -37,11 +40,13 @@ public final class ValidatorDirectory {
     }
 
     /** All validators: the preferred ones or else the member's own, then the others by round trip with jitter. */
-    public List<Integer> listValidators(int memberIndex) {
+    public List<Integer> listValidators(int memberIndex, long nowNanos) {
+        long minRoundTripNanos = computeMinRoundTripNanos(nowNanos);
+
         long[] ranks = new long[healths.size()];
         Arrays.setAll(
                 ranks,
-                index -> healths.get(index).getRoundTripNanos()
+                index -> Math.max(minRoundTripNanos, healths.get(index).getRoundTripNanos())
                         + ThreadLocalRandom.current().nextLong(ROUND_TRIP_JITTER_NANOS));
         List<Integer> firstValidators = preferredValidators.isEmpty() ? List.of(memberIndex) : preferredValidators;
         for (int index = 0; index < firstValidators.size(); index++) {
@@ -51,5 +56,16 @@ public final class ValidatorDirectory {
                 .boxed()
                 .sorted(Comparator.comparingLong(index -> ranks[index]))
                 .toList();
+    }
+
+    /** The round trip within which a tenth of the validators are available. Shorter ones count as this one. */
+    private long computeMinRoundTripNanos(long nowNanos) {
+        return healths.stream()
+                .filter(health -> !health.hasPenalty(nowNanos))
+                .mapToLong(ValidatorHealth::getRoundTripNanos)
+                .sorted()
+                .limit(healths.size() / SPREAD_DIVISOR)
+                .max()
+                .orElse(0);
     }
 }

@@ -1,0 +1,80 @@
+# 64 validators on one machine
+
+**Problem.** 64 validators at 4,000 instructions/s on 32 cores had a p99 of 1,980 ms against a target of 1,500 ms. The machine was
+saturated, and the emulator of the peer links was late by 37 ms at p50.
+
+**Decision.** When validators outnumber the processors, the lab starts them with the serial collector and a cheaper optimizing
+compiler (`JvmSizing`). Their priority and their configuration stay the default.
+
+**Method.** `scripts/profile-lab-run` on `scenarios/one-machine/64-validators-4000.json` with a shorter warm-up, on otherwise idle
+virtual machines with 32 AMD EPYC vCPUs. 16 to 20 s were measured. A row is one run unless it lists several, so differences under
+about 20% mean little. No run had a violation.
+
+## Where the CPU goes
+
+Cores over all processes, user and system time, after 60 s of warm-up.
+
+| Threads | Default JVM options | Chosen options |
+|---|---|---|
+| Peer event loops: TLS, unit signatures, hashes | 6.0 | 6.8 |
+| Consensus | 5.0 | 5.9 |
+| JIT compilers of the validators | 4.7 | 1.3 |
+| Gateway signatures | 3.1 | 3.2 |
+| Beacon, checkpoints, Merkle trees | 3.1 | 3.1 |
+| Client event loops | 1.2 | 1.5 |
+| Storage | 0.7 | 0.8 |
+| Garbage collection | 0.4 | 0.4 |
+| Link emulators | 1.8 | 1.8 |
+| Load shards | 1.5 | 1.4 |
+
+After 30 s of warm-up the default compilers still used 9 to 11 cores. Rounds slow down until the CPU suffices, to 4 to 7 per second
+instead of 19, so any saving becomes a shorter round. The largest remaining cost is per unit: 4,032 deliveries in each round. A
+sampled profile of 32 validators with only the first compiler was flat; apart from SHA-256, no Java method had 1%.
+
+## Compiler and collector
+
+These runs had niceness 10, which was later dropped; compare them only with one another.
+
+| Warm-up | Options | p50, p99 (ms) | Cores of the optimizing compiler |
+|---|---|---|---|
+| 30 s, no AOT cache | Default | 3,409, 15,879; 1,603, 3,459; 1,434, 2,813 | 8 to 10 |
+| | Only the first compiler | 2,345, 6,015; 2,109, 5,495; 2,029, 4,871 | 0 |
+| 40 s | Default | 1,316, 2,599 | 7.1 |
+| | Serial collector; also in all following rows | 1,528, 3,717 | 10.2 |
+| | Inlining depth 5, fewer loop optimizations | 1,143, 2,321 | 1.8 |
+| | The same, only for consensus, protocol, `java.util`, method handles and SHA-256 | 1,233, 2,617 | 1.0 |
+| | The optimizing compiler only for SHA-256 | 1,336, 2,709 | 0 |
+| | **Inlining depth 2, fewer loop optimizations, thresholds three times higher** | 986, 1,877 | 1.2 |
+| 60 s | The same | 946, 1,842 | 1.2 |
+| | The same with G1 | 1,014, 2,153 | 1.3 |
+| | The same with the AOT cache mapped at one address, so that all JVMs share its pages | 970, 2,261 | 0.9 |
+
+The first compiler alone has no SHA-256 intrinsic, and its code cost as much as the compilation that it saved. The serial collector
+showed no gain by itself; it is kept because the best runs used it.
+
+## Scheduling
+
+60 s of warm-up.
+
+| JVM options | Validators' scheduling | p50, p99 (ms) | Lateness of the peer links: p50, p99 (ms) |
+|---|---|---|---|
+| Chosen | Niceness 10 (commit `1e9d3d7`) | 946, 1,842 | 0.6, 5.5 |
+| Chosen | Niceness 10, `SCHED_BATCH` | 939, 1,992 | 0.6, 5.5 |
+| Chosen | Niceness 10, 16 validators pinned to each 8 vCPUs | 831, 1,506 | 0.4, 4.3 |
+| Chosen | Pinned only | 807, 1,237 | 6, 116 |
+| **Chosen** | **Default** | 780, 1,219; 878, 1,294 | 14, 126; 16, 134 |
+| Default | Default | 879, 1,419 | 25, 193 |
+
+**A wrong guess.** The late emulator looked like the cause, and a lower priority for the validators did make it punctual. But p99
+rose by half. The cause was not isolated; the validators' threads probably wait longer after each wake-up. Lateness only adds delay,
+so the reported latencies are no better than the emulated network allows.
+
+The last row shows that most of the gain since the 1,980 ms came from elsewhere: the AOT cache, other changes to the validator, or a
+quieter machine. The options gain about 10% after 60 s of warm-up.
+
+## Reconnecting all gateways
+
+2,100 gateways and 7 validators on 8 saturated cores needed 19 and 20 s to reconnect, with a p99 of 12 to 17 s. The client listener
+then accepted one connection per event loop iteration. After that was fixed, 9,000 gateways and 16 validators on 32 cores, at
+10,000/s with 40% at one member, reconnected in 2.7 s at the median and 4.3 s at most. 1,971 instructions were refused meanwhile, and
+10 s later the p99 was 356 ms. The two setups differ, so they do not measure the fix.

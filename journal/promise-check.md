@@ -92,6 +92,32 @@ the run. And for an exempt validator, neither check detects an envelope that is 
 
 It covered the changes after `527e932`, and was again made by someone who wrote none of them.
 
+### Runs
+
+| Commit | Seed | Parts | Load average | Result |
+|---|---|---|---|---|
+| `1905f33` to `1c9f2a8` | 11 to 13, 21 to 26 | `random` | About 60 to 120 | No violation |
+| `c33ed7f` | 730145 | All 11 | 60 to 103 | No violation; latency not judged |
+| `73cbf22` | 151277 | All 11 | 9 to 21 | No violation; p99 with a quorum 550 to 1,400 ms |
+
+A local scenario has only up to 12 s with a quorum, since most of its faults exceed f on purpose. In `overload` and `fairness`,
+accepted instructions had a p99 of 7 to 18 s: what a gateway signs before its first refusal must drain.
+
+### 64 hosts
+
+The [result](../docs/promise-check.md#result-on-64-hosts) has no safety violation and a latency violation. Power failed everywhere at
+73 s. The validators were launched at 83 to 86.5 s, the 43rd honest one voted at 91.5 s, and blocks resumed at about 93 s. Gateways
+refused 64% of the load in second 95, 30% in second 99, 4% in second 101, and nothing from second 108 on. A gateway admits
+almost nothing until its own backlog has drained, and some needed 23 s from their restart to reconnect. That was not fixed.
+
+| End of the outage, as given to `compare` | Judged from | Refused or late | Verdict |
+|---|---|---|---|
+| 80 s, as planned | 91 s | 6.3% | Wrong, because the hosts were started late |
+| 86.5 s, the last launch | 97 s | 0.7% | Tried second; too lenient, because a quorum had started earlier |
+| Each validator's own launch | 95 s | 2.0% | Violated |
+
+The earlier rule, which ignored refusals, would have passed all three, with a p99 of 1,000 to 1,700 ms.
+
 ### Gaps in the check
 
 | Promise or weakness | Change |
@@ -121,6 +147,10 @@ Two weaknesses remain, both by calculation:
   Keeping a snapshot per requester would cost f snapshots of heap. Falling back to blocks was not tried.
 - Three alerts per sender and forker raise what liars can make every validator store for about 350 heights fivefold: to about
   20 MB of certificates at n = 64, and 110 MB at n = 150, with several times that on the heap.
+
+The review missed one defect, which a run on hosts found: pending units stayed while the quorum round advanced, so a flooder's future
+units stayed for hundreds of rounds. Now only rounds with more than f pending creators stay. That suffices for a lagging validator,
+because each round has f + 1 honest creators. A test in `ByzantineUnitTest` fails without the fix.
 
 No defect was found in the snapshot and retention rules, the verifier assignment, the gap limit, the deferred index, or the
 client's parallel signing and failover.

@@ -99,6 +99,7 @@ It covered the changes after `527e932`, and was again made by someone who wrote 
 | `1905f33` to `1c9f2a8` | 11 to 13, 21 to 26 | `random` | About 60 to 120 | No violation |
 | `c33ed7f` | 730145 | All 11 | 60 to 103 | No violation; latency not judged |
 | `73cbf22` | 151277 | All 11 | 9 to 21 | No violation; p99 with a quorum 550 to 1,400 ms |
+| `6c93fd3` | 152203 | All 11, with `--check-latency` | 8 to 44 | No violation; p99 with a quorum 400 to 1,450 ms |
 
 A local scenario has only up to 12 s with a quorum, since most of its faults exceed f on purpose. In `overload` and `fairness`,
 accepted instructions had a p99 of 7 to 18 s: what a gateway signs before its first refusal must drain.
@@ -107,8 +108,8 @@ accepted instructions had a p99 of 7 to 18 s: what a gateway signs before its fi
 
 The [result](../docs/promise-check.md#result-on-64-hosts) has no safety violation and a latency violation. Power failed everywhere at
 73 s. The validators were launched at 83 to 86.5 s, the 43rd honest one voted at 91.5 s, and blocks resumed at about 93 s. Gateways
-refused 64% of the load in second 95, 30% in second 99, 4% in second 101, and nothing from second 108 on. A gateway admits
-almost nothing until its own backlog has drained, and some needed 23 s from their restart to reconnect. That was not fixed.
+refused 64% of the load in second 95, 28% in second 99, 4% in second 101, and nothing from second 108 on. A gateway admits
+almost nothing until its own backlog has drained, and the last of the gateways that restarted during the outage reconnected at about 97 s. That was not fixed.
 
 | End of the outage, as given to `compare` | Judged from | Refused or late | Verdict |
 |---|---|---|---|

@@ -119,6 +119,15 @@ almost nothing until its own backlog has drained, and the last of the gateways t
 
 The earlier rule, which ignored refusals, would have passed all three, with a p99 of 1,000 to 1,700 ms.
 
+### 150 hosts
+
+This [run](../docs/promise-check.md#result-on-150-hosts) also has no safety violation and a latency violation, with never more
+than f faulty validators. Receipts fell to 3,661 in second 7, just after four validators began to fork at second 6 and before the
+flood and the crashes. The cause was not examined. The slowest restarted validator needed 27 s to vote.
+
+The run showed a weakness of the sample: it had 24 refusals, while the whole load had 89,550. So the refusals fell on gateways
+outside the sample, probably the busiest ones, which a stride of 23 omits. Read the lab's summary beside the verdict.
+
 ### Gaps in the check
 
 | Promise or weakness | Change |

@@ -78,3 +78,20 @@ quieter machine. The options gain about 10% after 60 s of warm-up.
 then accepted one connection per event loop iteration. After that was fixed, 9,000 gateways and 16 validators on 32 cores, at
 10,000/s with 40% at one member, reconnected in 2.7 s at the median and 4.3 s at most. 1,971 instructions were refused meanwhile, and
 10 s later the p99 was 356 ms. The two setups differ, so they do not measure the fix.
+
+## Final runs
+
+The unchanged files of `scenarios/one-machine`, on the same type of machine. The baseline and `e459173` ran in turn. Every order was
+checked, and no run had a violation or an unfinished instruction.
+
+| Validators, rate | Commit | p50, p99 (ms) of each run | Refused | Cores per validator |
+|---|---|---|---|---|
+| 16, 20,000/s | `44d2dfe` | 441, 974; 434, 2,175; 357, 1,109 | 51; 1,344; 340 | 1.23; 1.15; 1.12 |
+| 16, 20,000/s | `e459173` | 285, 360; 283, 363; 285, 448 | 0 | 0.83; 0.83; 0.78 |
+| 16, 20,000/s | `6c93fd3`, the same Java code | 294, 419; 286, 380; 285, 370; 280, 359 | 0 | 1.00; 0.93; 0.86; 0.84 |
+| 16, 40,000/s | `e459173` | 311, 415 | 0 | 1.16 |
+| 64, 4,000/s | `e459173` | 922, 1,359; 870, 1,343; 816, 1,162 | 0 | 0.39; 0.40; 0.40 |
+
+The runs of `6c93fd3` alternated with four of the unmodified baseline, which all failed after the load, when its lab listed result
+files that were being renamed. So the baseline above has today's `ResultFiles.java` and no other change. During its first run the
+hypervisor withheld about 5% of the CPU time. Each commit used its own load generator, and only the later ones have an AOT cache.

@@ -53,3 +53,15 @@ The envelope limit stayed, because halving it made the overload model refuse the
 | Skip envelopes that are already final | The lab's flooder repeats envelopes. An attacker would sign new ones, so the figure would describe the lab and not the system. |
 | Link a creator only weakly while it exceeds its share | One weak link orders the creator's whole chain, in one large batch. |
 | A limit in bytes per second, from header timestamps | It keeps large units in slow rounds, but a rate low enough for f flooders caps the cluster near 230,000/s, and parent choice would have to judge clocks. |
+
+## Result and cost at 64 validators
+
+| Run | Result |
+|---|---|
+| Flood, with pending units kept while the quorum round advances | The flooders' future units stayed pending until their rounds came, which proved forks. Two slow hosts were by then up to 37 rounds behind, and once the flooders were muted every quorum needed them: p99 10.9 s, 364,552 refused. Their fetches had probably filled their own links with duplicates; that is not confirmed. |
+| Flood, with only reached rounds kept | p99 1,881 ms, 1,292 ms settled, worst member 3,511 ms, 1,361 refused. Hosts use 3.4 of 4 cores. |
+| 21 killed, then 1% loss | 5,501 refused, against none with 16 MiB. A site's last validator held 861 gateways, more than its units carry. |
+| The same, with gateways spread over at least n / 10 validators | None refused. Settled p99 about 700 ms, against 650 ms in the run before. |
+| 21 killed on `global` | 3,283 refused and 1,585 ms settled, against a target of 1,400. Rounds are longer there, so the smaller limit is the likely cause; 16 MiB was not run. |
+
+Not tried: a fetch delay that grows with the time that replies take, and a unit limit that depends on the round's duration.

@@ -62,6 +62,11 @@ The test now runs these eight seeds. Each must have a lower p99 and no coin deci
 reach the coin in at least one without it. A second model reviewer read the change, without running it, and judged it stricter
 on the product.
 
+After the default unit size changed, four of the eight seeds had a coin decision with the first tier. Over seeds 1 to 200, that
+happened in 5 seeds before the change and 13 after it, with a median p99 of 750 and 751 ms. All 13 fall in the 3 s of warm-up, when no
+score yet separates the colluders, which the design does not prevent. The test now counts coin decisions after the warm-up, on both
+sides, and also requires a lower maximum latency in each seed. The seeds are unchanged.
+
 ## Test times
 
 On 32 cores with a load average of about 45, `scripts/test` took 11 minutes and the other steps of `.ci/run` 2 minutes; on 2

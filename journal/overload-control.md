@@ -38,6 +38,8 @@ their weight. That factor now falls to 2 for a heavy own member, and a member's 
 The next run on 64 hosts still missed the target: 137,000 of 510,000/s were finalized, and light members had 1% refused.
 Of the 32, 21 had no refusal and a p99 under 3 s. Most refusals were at one site, where six of ten validators were in catch-up at some
 time; its light members had a p99 of 7 to 13 s. Two of them had a validator that stayed active, and that is unexplained.
+With gateways that spread away from a crowded validator, a further run finalized 176,000/s. Light members still had 0.9% refused, but
+31 of them had a p99 under 3 s, and only one validator was in catch-up. The runs differ in more than that change.
 [docs/performance.md](../docs/performance.md) has the current figures for many hosts.
 
 ## The round duration as a second signal
@@ -100,9 +102,7 @@ to spare a cold start; probably iterations full of refusals counted as idle and 
 - In a cluster that is short of CPU, light members share the slower rounds.
 - Once active, the round controller cannot tell overload from faults that hold rounds at 290 to 380 ms. It then keeps units
   small, as the latency rule does above 2.2 s.
-- A gateway with fewer than 64 open envelopes limits itself when its validator refuses, instead of moving. With 21 of 64
-  validators killed at the standard load, one survivor held 861 connections, and about 5,500 instructions were refused in
-  four minutes; this is the probable cause.
+- A gateway with fewer than 64 open envelopes limits itself when its home validator refuses, instead of moving.
 - A validator that returns from catch-up reports a very long latency, so its units start small and need seconds to grow.
 - The quorum sets the pace, so a validator that is much slower than the median still falls behind.
 - A validator that includes a trickle of a small gateway's envelopes and refuses the rest looks like an overloaded one.

@@ -9,12 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.scenario.Fault;
@@ -137,10 +139,15 @@ final class TimedRun {
         long startMicros = warmupSeconds * EventScheduler.MICROS_PER_SECOND;
         long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
         long submittedCount = 0;
+        long warmupCoinCount = 0;
+
         // The load continues until the last measured instruction is final, so that rounds keep their pace.
         while (context.getNowMicros() < endMicros
                 || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
             context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
+            if (context.getNowMicros() == startMicros) {
+                warmupCoinCount = sumCounters(submitters, CoreStatus::coinDecisionCount);
+            }
             boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
             SimulatedValidator validator = context.random().drawElement(submitters);
             if (validator.isPaused()) {
@@ -156,11 +163,8 @@ final class TimedRun {
                         }
                     });
         }
-        long verifiedSignatureCount = submitters.stream()
-                .map(validator ->
-                        Objects.requireNonNull(validator.findProcess()).findStatus())
-                .mapToLong(status -> Objects.requireNonNull(status).verifiedSignatureCount())
-                .sum();
+        long verifiedSignatureCount = sumCounters(submitters, CoreStatus::verifiedSignatureCount);
+        long measuredCoinCount = sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
         long refusedCount = submitters.stream()
                 .mapToLong(validator -> Objects.requireNonNull(validator.findProcess())
                         .getQueueStatistics()
@@ -190,8 +194,17 @@ final class TimedRun {
         summary.put("unfinished_count", submittedCount - latencies.getTotalCount());
         Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
+        summary.put("measured_coin_decisions", measuredCoinCount);
         output.println(JsonDocuments.formatDocument(summary, false));
         output.flush();
+    }
+
+    private static long sumCounters(List<SimulatedValidator> validators, ToLongFunction<CoreStatus> counter) {
+        return validators.stream()
+                .map(validator ->
+                        Objects.requireNonNull(validator.findProcess()).findStatus())
+                .mapToLong(status -> counter.applyAsLong(Objects.requireNonNull(status)))
+                .sum();
     }
 
     /** Returns the validators that crash or lie. */

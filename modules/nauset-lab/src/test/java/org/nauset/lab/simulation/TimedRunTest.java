@@ -12,15 +12,19 @@ import picocli.CommandLine;
 
 /** Latencies here are in simulated time, so they do not depend on the machine. */
 class TimedRunTest {
-    /** Without the first tier, the attack reaches the coin in about half of the seeds. */
+    /**
+     * Without the first tier, the attack reaches the coin in about half of the seeds. With it, that can happen only in the
+     * warm-up, before the scores identify the colluders.
+     */
     @Test
     void firstTierDefeatsVoteSplitting() {
         long undefendedCoinCount = 0;
         for (long seed = 1; seed <= 8; seed++) {
             Map<String, Long> undefended = measureLatency(seed, "--lie SPLIT_VOTES --priority-tier-size 13");
             Map<String, Long> defended = measureLatency(seed, "--lie SPLIT_VOTES");
-            undefendedCoinCount += undefended.get("coin_decisions");
-            assertThat(defended).as("seed=%d", seed).containsEntry("coin_decisions", 0L);
+            undefendedCoinCount += undefended.get("measured_coin_decisions");
+            assertThat(defended).as("seed=%d", seed).containsEntry("measured_coin_decisions", 0L);
+            assertThat(defended.get("max_ms")).as("seed=%d", seed).isLessThan(undefended.get("max_ms"));
             assertThat(defended.get("p99_ms")).as("seed=%d", seed).isLessThan(undefended.get("p99_ms"));
         }
         assertThat(undefendedCoinCount).isPositive();

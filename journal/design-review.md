@@ -67,6 +67,10 @@ happened in 5 seeds before the change and 13 after it, with a median p99 of 750 
 score yet separates the colluders, which the design does not prevent. The test now counts coin decisions after the warm-up, on both
 sides, and also requires a lower maximum latency in each seed. The seeds are unchanged.
 
+A model reviewer who did not write this change read it without running it, and judged the old test wrong: its zero-coin assertion
+already failed in 5 of 200 seeds before the unit size changed. The new test is as strict after the warm-up and adds a latency check,
+but no longer limits coin decisions during the warm-up; the 200-seed results hold only totals, so they do not show when those occurred.
+
 ## Test times
 
 On 32 cores with a load average of about 45, `scripts/test` took 11 minutes and the other steps of `.ci/run` 2 minutes; on 2

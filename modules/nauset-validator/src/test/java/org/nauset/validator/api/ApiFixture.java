@@ -91,6 +91,7 @@ final class ApiFixture implements AutoCloseable {
     final ApiServer server;
     volatile CoreStatus.Phase phase = CoreStatus.Phase.ACTIVE;
     volatile long millisSinceCheckpoint;
+    volatile long lagBlockCount;
     volatile boolean isDiskNearlyFull;
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
@@ -208,7 +209,7 @@ final class ApiFixture implements AutoCloseable {
                 height,
                 height,
                 ledger.nextPosition,
-                height,
+                height + lagBlockCount,
                 0,
                 millisSinceCheckpoint,
                 List.of(),

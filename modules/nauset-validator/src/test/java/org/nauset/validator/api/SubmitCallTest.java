@@ -104,6 +104,40 @@ final class SubmitCallTest {
     }
 
     @Test
+    void refusesOverloadAsUnavailableOnlyWhileMoreThanFiveBlocksBehind() throws Exception {
+        var stream = openStream(gateway);
+        int sequence = 0;
+        Bytes envelope;
+        do {
+            envelope = gateway.signInstruction(sequence++, 32 << 10).getEncoded();
+        } while (!submitEnvelope(stream, envelope).hasError());
+        fixture.lagBlockCount = 5;
+        assertThat(submitEnvelope(stream, envelope).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+
+        fixture.lagBlockCount = 6;
+        EnvelopeResult result = submitEnvelope(stream, envelope);
+        assertThat(result.getDisposition()).isEqualTo(EnvelopeResult.Disposition.REFUSED);
+        assertThat(result.getError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(result.getError().getMessage()).contains("certifiedHeight=0", "clusterHeight=6");
+        assertThat(result.getError().getRetryDelayMillis()).isPositive();
+        assertThat(fixture.server.getRefusalCount(ErrorCode.UNAVAILABLE)).isEqualTo(1);
+
+        fixture.lagBlockCount = 0;
+        assertThat(submitEnvelope(stream, envelope).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void acceptsEnvelopesWhileBehindIfTheQueueHasCapacity() throws Exception {
+        fixture.lagBlockCount = 6;
+        Bytes envelope = gateway.signInstruction(0, 10).getEncoded();
+        assertThat(submitEnvelope(openStream(gateway), envelope).getDisposition())
+                .isEqualTo(EnvelopeResult.Disposition.ACCEPTED);
+        assertThat(fixture.queue.takeEnvelopes())
+                .extracting(Envelope::getEncoded)
+                .containsExactly(envelope);
+    }
+
+    @Test
     void reportsSkipToEverySubmitterOfDuplicate() throws Exception {
         var streams = List.of(openStream(gateway), openStream(gateway));
         for (var stream : streams) {

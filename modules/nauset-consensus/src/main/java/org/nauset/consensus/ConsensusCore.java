@@ -21,7 +21,9 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fetch.FetchServer;
 import org.nauset.consensus.fetch.UnitFetcher;
 import org.nauset.consensus.fetch.WithholdingDetector;
-import org.nauset.consensus.fork.AlertExchange;
+import org.nauset.consensus.fork.AlertCertificates;
+import org.nauset.consensus.fork.AlertSender;
+import org.nauset.consensus.fork.AlertSigner;
 import org.nauset.consensus.fork.ForkRegistry;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.message.Alert;
@@ -87,7 +89,9 @@ public final class ConsensusCore {
     private final UnitFetcher fetcher;
     private final FetchServer fetchServer;
     private final ForkRegistry forks;
-    private final AlertExchange alerts;
+    private final AlertCertificates certificates;
+    private final AlertSender alertSender;
+    private final AlertSigner alertSigner;
     private final Beacon beacon;
     private final Orderer orderer;
     private final EnvelopeVerification verification;
@@ -116,10 +120,12 @@ public final class ConsensusCore {
         admission =
                 new UnitAdmission(genesis.parameters(), graph, pendingUnits, resolver, ports, new AdmissionListener());
         forks = new ForkRegistry(settings.validatorIndex(), ports);
-        alerts = new AlertExchange(cluster, settings.validatorIndex(), keys.checkpointShareKey(), graph, forks, ports);
+        certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
+        alertSender = new AlertSender(context, graph, forks, certificates);
+        alertSigner = new AlertSigner(context, graph, forks);
         withholding = new WithholdingDetector(validatorCount);
         fetcher = new UnitFetcher(validatorCount, graph, pendingUnits, resolver, withholding, forks::isMuted, ports);
-        fetchServer = new FetchServer(validatorCount, graph, alerts, ports);
+        fetchServer = new FetchServer(context, graph, alertSender, certificates);
         beacon = new Beacon(cluster, ports.tasks());
         orderer = new Orderer(validatorCount, genesis.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
         verification = new EnvelopeVerification(
@@ -139,7 +145,7 @@ public final class ConsensusCore {
         peerHeights = new PeerHeights(context);
         synchronizer = new Synchronizer(context, chain, peerHeights);
         syncServer = new SyncServer(validatorCount, ports);
-        statusExchange = new StatusExchange(context, graph, chain, creator, forks, alerts);
+        statusExchange = new StatusExchange(context, graph, chain, creator, forks, alertSender);
     }
 
     /** Rebuilds the state from the store, which must have been synced since it was opened. */
@@ -147,7 +153,9 @@ public final class ConsensusCore {
         chain.replayStore();
         Map<String, Bytes> safetyRecords = ports.store().getSafetyRecords();
         forks.loadRecords(safetyRecords);
-        alerts.loadRecords(safetyRecords);
+        certificates.loadRecords(safetyRecords);
+        alertSender.loadRecords(safetyRecords);
+        alertSigner.loadRecords(safetyRecords);
         ports.store().replayUnits(graph.getFloor(), logged -> {
             SignedHeader header = logged.unit().signedHeader();
             if (header.getHeader().creator() == context.getOwnIndex()) {
@@ -191,9 +199,9 @@ public final class ConsensusCore {
             case RecoveryRequest request -> recovery.handleRequest(peer, request);
             case RecoveryReply reply -> recovery.handleReply(peer, reply);
             case ForkProofMessage(ForkProof proof) -> handleForkProof(proof);
-            case Alert alert -> alerts.handleAlert(peer, alert);
-            case AlertShare share -> alerts.handleShare(peer, share);
-            case AlertCertificate certificate -> alerts.handleCertificate(peer, certificate);
+            case Alert alert -> alertSigner.handleAlert(peer, alert);
+            case AlertShare share -> alertSender.handleShare(peer, share);
+            case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
             case BlockRequest request -> syncServer.handleBlockRequest(peer, request);
             case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
             case SnapshotRequest request -> syncServer.handleSnapshotRequest(peer, request);
@@ -204,7 +212,7 @@ public final class ConsensusCore {
     /** Does the work that the input so far allows. Returns the monotonic time by which to call it again. */
     public long runStep() {
         chain.certifyBlocks();
-        long deadlineMillis = synchronizer.runStep();
+        long deadlineMillis = Math.min(synchronizer.runStep(), alertSender.sendAlertsIfDue());
         if (context.getNowMillis() >= pendingRetryMillis) {
             pendingRetryMillis = context.getNowMillis() + PENDING_RETRY_MILLIS;
             admission.retryPendingUnits();
@@ -301,9 +309,13 @@ public final class ConsensusCore {
 
     private void handleForkProof(ForkProof proof) {
         if (!forks.isMuted(proof.getForker())) {
-            alerts.raiseAlert(proof);
-            pendingRetryMillis = Long.MIN_VALUE;
+            forks.addProof(proof);
+            requestPendingRetry();
         }
+    }
+
+    private void requestPendingRetry() {
+        pendingRetryMillis = Long.MIN_VALUE;
     }
 
     private final class AdmissionListener implements UnitAdmission.Listener {
@@ -313,8 +325,13 @@ public final class ConsensusCore {
         }
 
         @Override
-        public boolean isAdmissible(UnitReference reference) {
-            return !forks.isMuted(reference.creator()) || alerts.findCertificate(reference) != null;
+        public UnitAdmission.Permission getPermission(UnitReference reference) {
+            if (!certificates.lacksCertificate(reference)) {
+                return UnitAdmission.Permission.GRANTED;
+            }
+            return certificates.isVerifyingCertificate(reference)
+                    ? UnitAdmission.Permission.UNDECIDED
+                    : UnitAdmission.Permission.DENIED;
         }
 
         @Override
@@ -362,9 +379,9 @@ public final class ConsensusCore {
             orderer.pruneBelow(floor);
             beacon.pruneDecided(chain.getDecidedHeight());
             verification.pruneCertified();
-            alerts.pruneCertificates();
+            certificates.pruneCertificates();
             ownEnvelopes.requeueBelow(floor);
-            pendingRetryMillis = Long.MIN_VALUE;
+            requestPendingRetry();
         }
     }
 }

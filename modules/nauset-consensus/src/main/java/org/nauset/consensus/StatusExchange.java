@@ -7,7 +7,7 @@ import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.creation.UnitCreator;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.fork.AlertExchange;
+import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.ForkRegistry;
 import org.nauset.consensus.message.PeerStatus;
 
@@ -28,7 +28,7 @@ final class StatusExchange {
     private final BlockChain chain;
     private final UnitCreator creator;
     private final ForkRegistry forks;
-    private final AlertExchange alerts;
+    private final AlertSender alerts;
     private final BitSet newConnections = new BitSet();
     private final long[] nextRepeatMillis;
     private long sentMillis;
@@ -39,7 +39,7 @@ final class StatusExchange {
             BlockChain chain,
             UnitCreator creator,
             ForkRegistry forks,
-            AlertExchange alerts) {
+            AlertSender alerts) {
         this.context = context;
         this.graph = graph;
         this.chain = chain;

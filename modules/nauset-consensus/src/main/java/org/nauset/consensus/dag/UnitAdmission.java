@@ -24,12 +24,19 @@ public final class UnitAdmission {
     /** While the disk is this far behind, received units are dropped. It is over a second of the highest load. */
     private static final long MAX_STORE_BACKLOG_BYTES = 128L << 20;
 
+    /** Whether a unit may be admitted. A muted creator's unit needs a certified alert that lists it. */
+    public enum Permission {
+        GRANTED,
+        /** The certificate is being verified, so the unit stays pending. */
+        UNDECIDED,
+        DENIED
+    }
+
     /** The consequences of admission. */
     public interface Listener {
         void handleForkProof(ForkProof proof);
 
-        /** False for a muted creator's unit that no certified alert lists. */
-        boolean isAdmissible(UnitReference reference);
+        Permission getPermission(UnitReference reference);
 
         void handleAdmittedUnit(AdmittedUnit unit);
     }
@@ -68,7 +75,7 @@ public final class UnitAdmission {
             return false;
         }
         detectFork(unit.unit().signedHeader());
-        if (graph.isSatisfied(reference) || !listener.isAdmissible(reference)) {
+        if (graph.isSatisfied(reference) || listener.getPermission(reference) == Permission.DENIED) {
             return false;
         }
         PendingUnit known = pendingUnits.findUnit(reference);
@@ -135,7 +142,7 @@ public final class UnitAdmission {
             }
             if (pending.progressMillis < expiryMillis
                     || graph.isSatisfied(reference)
-                    || !listener.isAdmissible(reference)) {
+                    || listener.getPermission(reference) == Permission.DENIED) {
                 pendingUnits.removeUnit(pending);
             } else {
                 retryQueue.add(pending);
@@ -168,12 +175,13 @@ public final class UnitAdmission {
 
     private void processUnit(PendingUnit pending) {
         // Its creator may have been muted since it arrived. No alert would list the unit, so no peer could admit it.
-        if (!listener.isAdmissible(pending.getReference())) {
+        Permission permission = listener.getPermission(pending.getReference());
+        if (permission == Permission.DENIED) {
             pendingUnits.removeUnit(pending);
             return;
         }
         Slot blockingSlot = resolver.findBlockingSlot(pending, List.of());
-        if (blockingSlot != null) {
+        if (blockingSlot != null || permission == Permission.UNDECIDED) {
             pendingUnits.setAwaitedSlot(pending, blockingSlot);
             pendingUnits.addUnit(pending);
             return;

@@ -22,6 +22,9 @@ public final class UnitGraph {
     /** How many rounds a vote may stay open; the coin ends it with constant probability in every two. */
     private static final int MAX_UNDECIDED_ROUNDS = 256;
 
+    /** A peer that lacks units of certified blocks this far below the certified height gets the blocks instead. */
+    private static final int SERVED_BLOCK_COUNT = 32;
+
     private final Genesis genesis;
     private final OrderingHistory history;
     private final ValidatorStore store;
@@ -82,6 +85,11 @@ public final class UnitGraph {
     /** True if a child of reference need not wait for it. A unit that is ordered but not certified is admitted. */
     public boolean isSatisfied(UnitReference reference) {
         return reference.round() < getFloor() || findUnit(reference) != null || history.isOrdered(reference);
+    }
+
+    /** True if the unit is no longer sent to peers that fetch ancestors. */
+    public boolean isInOldBlock(AdmittedUnit unit) {
+        return unit.isCertified() && unit.getReference().round() < certifiedHeight - SERVED_BLOCK_COUNT;
     }
 
     public boolean isCached(AdmittedUnit unit) {

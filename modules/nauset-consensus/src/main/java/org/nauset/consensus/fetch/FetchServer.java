@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.ServingBudget;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.fork.AlertExchange;
+import org.nauset.consensus.fork.AlertCertificates;
+import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
@@ -38,23 +40,23 @@ public final class FetchServer {
     private static final int LOG_READ_COST_FACTOR = 4;
     /** What a millisecond of serving costs: one peer gets at most 1% of the thread, and all together 8%. */
     private static final long MILLISECOND_COST_BYTES = 100 * PEER_BYTES_PER_MILLISECOND;
-    /** A peer that lacks units of certified blocks this far below the certified height gets the blocks instead. */
-    private static final int ORDERED_ROUND_COUNT = 32;
 
     private final int validatorCount;
     private final UnitGraph graph;
-    private final AlertExchange alerts;
+    private final AlertSender alertSender;
+    private final AlertCertificates certificates;
     private final CorePorts ports;
     /** Each peer's latest request; an honest peer has only one open. */
     private final Map<Integer, FetchRequest> waitingRequests = new TreeMap<>();
 
     private final ServingBudget budget;
 
-    public FetchServer(int validatorCount, UnitGraph graph, AlertExchange alerts, CorePorts ports) {
-        this.validatorCount = validatorCount;
+    public FetchServer(CoreContext context, UnitGraph graph, AlertSender alertSender, AlertCertificates certificates) {
         this.graph = graph;
-        this.alerts = alerts;
-        this.ports = ports;
+        this.alertSender = alertSender;
+        this.certificates = certificates;
+        validatorCount = context.getValidatorCount();
+        ports = context.ports();
         budget = new ServingBudget(
                 validatorCount, ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
     }
@@ -63,9 +65,16 @@ public final class FetchServer {
         waitingRequests.put(peer, request);
     }
 
+    /** A request for a forker's unit waits for its certificate, which saves the requester a retry. */
     public void serveRequests() {
-        waitingRequests.forEach(this::serveRequest);
-        waitingRequests.clear();
+        waitingRequests.entrySet().removeIf(entry -> {
+            boolean isReady =
+                    !alertSender.isAwaitingCertificate(entry.getValue().missingCreators());
+            if (isReady) {
+                serveRequest(entry.getKey(), entry.getValue());
+            }
+            return isReady;
+        });
     }
 
     private void serveRequest(int peer, FetchRequest request) {
@@ -93,8 +102,10 @@ public final class FetchServer {
             UnitReference reference = unit.getReference();
             boolean isPendingAtPeer =
                     request.holdings().get(reference.creator()).isPending(reference.round());
-            if (sentBytes < budgetBytes && (!isPendingAtPeer || isRequestedParent(anchor, request, reference))) {
-                AlertCertificate certificate = alerts.findCertificate(reference);
+            if (sentBytes < budgetBytes
+                    && !certificates.lacksCertificate(reference)
+                    && (!isPendingAtPeer || isRequestedParent(anchor, request, reference))) {
+                AlertCertificate certificate = certificates.findCertificate(reference);
                 if (certificate != null && sentCertificates.add(certificate)) {
                     ports.network().send(peer, certificate);
                     sentBytes += certificate.encode().getLength();
@@ -128,9 +139,7 @@ public final class FetchServer {
                     continue;
                 }
                 visitedSlots.set(slotIndex, graph.countUnits(reference.round(), creator) == 1);
-                boolean isInOldBlock =
-                        reference.round() < graph.getCertifiedHeight() - ORDERED_ROUND_COUNT && parent.isCertified();
-                if (!isInOldBlock && ancestors.putIfAbsent(reference, parent) == null) {
+                if (!graph.isInOldBlock(parent) && ancestors.putIfAbsent(reference, parent) == null) {
                     stack.push(parent);
                 }
             }

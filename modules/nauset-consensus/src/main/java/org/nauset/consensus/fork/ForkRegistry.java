@@ -65,6 +65,10 @@ public final class ForkRegistry {
         return forkers.get(validatorIndex);
     }
 
+    public int getForkerCount() {
+        return proofs.size();
+    }
+
     public BitSet copyForkers() {
         return (BitSet) forkers.clone();
     }

@@ -1,5 +1,7 @@
 package org.nauset.consensus.message;
 
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -9,26 +11,38 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * The units of forker that sender admitted before it knew of the fork, in ascending order of round.
+ * Units that sender admitted before it knew that their creators had forked: at least one, at most one per round and
+ * creator, in ascending order.
  */
-public record Alert(int sender, int forker, List<UnitReference> units) implements PeerMessage {
-    /** Twice the largest gc_depth plus the rounds that may be undecided. */
+public record Alert(int sender, List<UnitReference> units) implements PeerMessage {
+    /** Holds the units of one forker: twice the largest gc_depth plus the rounds that may be undecided. */
     public static final int MAX_UNIT_COUNT = 2500;
 
     public Digest computeDigest() {
         return Digest.compute(Domain.ALERT, encode());
     }
 
-    /** The message that checkpoint shares sign to certify this alert. */
-    public byte[] createSignedMessage(SigningContext context) {
-        return context.createMessage(Domain.ALERT, computeDigest().toBytes());
+    /** The message that checkpoint shares sign to certify an alert. */
+    public static byte[] createSignedMessage(SigningContext context, Digest alertDigest) {
+        return context.createMessage(Domain.ALERT, alertDigest.toBytes());
+    }
+
+    public BitSet collectForkers() {
+        BitSet forkers = new BitSet();
+        units.forEach(unit -> forkers.set(unit.creator()));
+        return forkers;
+    }
+
+    public long getHighestRound() {
+        return units.getLast().round();
+    }
+
+    public boolean listsUnit(UnitReference unit) {
+        return Collections.binarySearch(units, unit) >= 0;
     }
 
     static Alert read(ByteReader reader) {
-        return new Alert(
-                reader.readUnsignedShort(),
-                reader.readUnsignedShort(),
-                reader.readList("units", MAX_UNIT_COUNT, UnitReference::read));
+        return new Alert(reader.readUnsignedShort(), reader.readList("units", MAX_UNIT_COUNT, UnitReference::read));
     }
 
     @Override
@@ -39,7 +53,7 @@ public record Alert(int sender, int forker, List<UnitReference> units) implement
     @Override
     public void writeBody(ByteWriter writer) {
         writer.writeUnsignedShort(sender);
-        writer.writeUnsignedShort(forker);
+
         writer.writeList(units, UnitReference::write);
     }
 }

@@ -6,7 +6,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
- * An alert with the threshold signature of a quorum. At most one exists per sender and forker.
+ * An alert with the threshold signature of a quorum.
  */
 public record AlertCertificate(Alert alert, Bytes signature) implements PeerMessage {
 

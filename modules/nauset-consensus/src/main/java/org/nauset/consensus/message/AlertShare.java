@@ -7,14 +7,12 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 
 /**
- * The sender's threshold share over the recipient's alert about forker. The digest tells it from a share over an alert
- * that the recipient has lost with its disk.
+ * The sender's threshold share over one of the recipient's alerts.
  */
-public record AlertShare(int forker, Digest alertDigest, Bytes share) implements PeerMessage {
+public record AlertShare(Digest alertDigest, Bytes share) implements PeerMessage {
 
     static AlertShare read(ByteReader reader) {
-        return new AlertShare(
-                reader.readUnsignedShort(), reader.readDigest(), reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));
+        return new AlertShare(reader.readDigest(), reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));
     }
 
     @Override
@@ -24,7 +22,7 @@ public record AlertShare(int forker, Digest alertDigest, Bytes share) implements
 
     @Override
     public void writeBody(ByteWriter writer) {
-        writer.writeUnsignedShort(forker);
+
         writer.writeDigest(alertDigest);
         writer.writeFixedBytes(share);
     }

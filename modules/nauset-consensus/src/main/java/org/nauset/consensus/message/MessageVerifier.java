@@ -75,12 +75,14 @@ public final class MessageVerifier {
 
     private void checkAlert(Alert alert) {
         checkIndex(alert.sender());
-        checkIndex(alert.forker());
+        MalformedException.checkRange("alertUnitCount", alert.units().size(), 1, Alert.MAX_UNIT_COUNT);
         long previousRound = 0;
+        int previousCreator = Integer.MAX_VALUE;
         for (UnitReference unit : alert.units()) {
-            MalformedException.checkRange("alertCreator", unit.creator(), alert.forker(), alert.forker());
-            previousRound =
-                    MalformedException.checkRange("alertRound", unit.round(), previousRound + 1, Long.MAX_VALUE);
+            checkIndex(unit.creator());
+            long minRound = unit.creator() > previousCreator ? previousRound : previousRound + 1;
+            previousRound = MalformedException.checkRange("alertRound", unit.round(), minRound, Long.MAX_VALUE);
+            previousCreator = unit.creator();
         }
     }
 

@@ -54,8 +54,10 @@ class PeerMessageTest {
         assertRejected(new FetchRequest(unit, new BitSet(), List.of()), "holdings=0");
         assertRejected(new FetchReply(foreignUnit, List.of()), "validatorIndex=4");
         assertRejected(new Attestation(List.of(foreignUnit)), "validatorIndex=4");
-        assertRejected(new Alert(0, 1, List.of(unit)), "alertCreator=2");
-        assertRejected(new Alert(0, 2, List.of(unit, unit)), "alertRound=1");
+        assertRejected(new Alert(0, List.of()), "alertUnitCount=0");
+        assertRejected(new Alert(0, List.of(foreignUnit)), "validatorIndex=4");
+        assertRejected(new Alert(0, List.of(unit, new UnitReference(1, 1, Digest.ZERO))), "alertRound=1");
+        assertRejected(new Alert(0, List.of(unit, unit)), "alertRound=1");
         assertRejected(new ForkProofMessage(new ForkProof(header, header)), "two digests");
         assertRejected(
                 new RecoveryReply(

@@ -31,8 +31,7 @@ public final class SampleMessages {
         Bytes share = samples.createBytes(Checkpoint.SIGNATURE_BYTES);
         Alert alert = new Alert(
                 random.nextInt(4),
-                2,
-                LongStream.range(1, random.nextInt(4))
+                LongStream.rangeClosed(1, 1 + random.nextInt(3))
                         .mapToObj(round -> new UnitReference(2, round, samples.createDigest()))
                         .toList());
         return switch (type) {
@@ -62,7 +61,7 @@ public final class SampleMessages {
                         random.nextBoolean() ? samples.createSignedHeader() : null);
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());
             case ALERT -> alert;
-            case ALERT_SHARE -> new AlertShare(random.nextInt(4), samples.createDigest(), share);
+            case ALERT_SHARE -> new AlertShare(samples.createDigest(), share);
             case ALERT_CERTIFICATE -> new AlertCertificate(alert, share);
             case BLOCK_REQUEST ->
                 new BlockRequest(

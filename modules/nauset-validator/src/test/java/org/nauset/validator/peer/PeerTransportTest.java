@@ -138,7 +138,6 @@ class PeerTransportTest {
         LaneLimits limits = LaneLimits.computeForLiveLane(cluster.dealt.genesis(), 50);
         PeerMessage alert = new Alert(
                 0,
-                3,
                 LongStream.rangeClosed(1, 2000)
                         .mapToObj(round -> new UnitReference(3, round, Digest.ZERO))
                         .toList());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.ConsensusCore;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
@@ -23,6 +25,7 @@ import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestStore;
@@ -40,7 +43,8 @@ class AlertDurabilityTest {
             ValidatorStore store = (ValidatorStore) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ValidatorStore.class}, (_, method, arguments) -> {
                         switch (method.getName()) {
-                            case "putSafetyRecord" -> calls.add((String) arguments[0]);
+                            case "putSafetyRecord" ->
+                                calls.add(((String) arguments[0]).replaceAll("[0-9a-f]{64}", "DIGEST"));
                             case "requestSync" -> calls.add("sync");
                             default -> {}
                         }
@@ -67,10 +71,81 @@ class AlertDurabilityTest {
                 UnitMessage variant = cluster.getByzantinePeer(3).signUnitWithInventedParents(1, Bytes.EMPTY);
                 core.handleMessage(3, new MessageVerifier(context).verifyFrame(variant.encode()));
             }
+            core.runStep();
         }
 
         // What survives a power loss is a prefix of these calls that may end at the sync.
-        assertThat(calls).containsExactly("alert/3", "fork/3", "sync");
+        assertThat(calls).containsExactly("fork/3", "alert/DIGEST", "sync");
+    }
+
+    @Test
+    void oneAlertCoversTheForkersOfAnIntervalAndSurvivesARestartBeforeIt() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 10;
+            script.byzantineIndexes = List.of(7, 8, 9);
+        });
+        Set<Alert> alerts = new LinkedHashSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.sender() == 0 && delivery.message() instanceof Alert alert) {
+                alerts.add(alert);
+            }
+        });
+        long round = cluster.pauseRounds();
+        List<ByzantinePeer> forkers =
+                Stream.of(7, 8, 9).map(cluster::getByzantinePeer).toList();
+        List<UnitMessage> linkedUnits = forkers.stream()
+                .map(forker -> forker.signUnit(round, Bytes.EMPTY))
+                .toList();
+        List<UnitMessage> variants = forkers.stream()
+                .map(forker -> forker.signUnit(round, Bytes.EMPTY))
+                .toList();
+        for (int index = 0; index < forkers.size(); index++) {
+            forkers.get(index).network.send(0, linkedUnits.get(index));
+        }
+        cluster.runFor(100);
+        cluster.limitRounds(0, round + 1);
+        cluster.runFor(100);
+
+        // The first fork is alerted at once. The others are proven, but not yet alerted, when the process stops.
+        for (int index = 0; index < forkers.size(); index++) {
+            forkers.get(index).network.send(0, variants.get(index));
+            cluster.runFor(10);
+        }
+        assertThat(cluster.getStatus(0).mutedValidators()).containsExactly(7, 8, 9);
+        assertThat(alerts).hasSize(1);
+        cluster.stopValidator(0);
+        cluster.startValidator(0);
+        cluster.resumeRounds();
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
+
+        assertThat(alerts)
+                .extracting(alert -> alert.collectForkers().toString())
+                .containsExactly("{7}", "{8, 9}");
+        assertThat(linkedUnits).allMatch(unit -> ScriptedCluster.findOrderingHeight(blocks, unit) > 0);
+    }
+
+    @Test
+    void unitWithAForgedCertificateIsNotAdmitted() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(5, 6);
+        });
+        ByzantinePeer relay = cluster.getByzantinePeer(5);
+        ByzantinePeer forker = cluster.getByzantinePeer(6);
+        long round = cluster.pauseRounds();
+        forker.network.send(0, forker.signUnit(round, Bytes.EMPTY));
+        forker.network.send(0, forker.signUnit(round, Bytes.EMPTY));
+        cluster.runFor(200);
+        int retainedCount = cluster.getStatus(0).retainedUnitCount();
+
+        UnitMessage variant = forker.signUnit(round, Bytes.EMPTY);
+        Alert alert = new Alert(5, List.of(variant.unit().getReference()));
+        relay.network.send(0, new AlertCertificate(alert, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])));
+        relay.network.send(0, variant);
+        cluster.runFor(200);
+
+        assertThat(cluster.getStatus(0).retainedUnitCount()).isEqualTo(retainedCount);
+        assertThat(cluster.getStatus(0).pendingBytes()).isZero();
     }
 
     @Test
@@ -141,7 +216,7 @@ class AlertDurabilityTest {
         cluster.runFor(100);
 
         for (UnitMessage variant : variants) {
-            sender.network.send(0, new Alert(5, 6, List.of(variant.unit().getReference())));
+            sender.network.send(0, new Alert(5, List.of(variant.unit().getReference())));
             cluster.runFor(100);
             cluster.stopValidator(0);
             cluster.startValidator(0);

@@ -1,0 +1,167 @@
+package org.nauset.consensus.fork;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.AlertCertificate;
+import org.nauset.consensus.message.AlertShare;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.threshold.ShareCombiner;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * Has a quorum certify the units that this validator admitted before it muted their creators. One alert covers all
+ * forkers that were muted since the previous one, because every alert costs every validator a signature and a pairing.
+ * See journal/fork-alerts.md.
+ */
+public final class AlertSender {
+    /** Proofs of simultaneous forks arrive within about two such intervals. The first alert leaves at once. */
+    private static final long ALERT_INTERVAL_MILLIS = 40;
+
+    /** About the longest round trip. An alert that is still uncertified then may lack a quorum. */
+    private static final long CERTIFICATION_MILLIS = 400;
+
+    private static final String KEY_PREFIX = "alert/";
+
+    private record OpenAlert(Alert alert, BitSet forkers, ShareCombiner.Collector collector, long createdMillis) {}
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    private final ForkRegistry forks;
+    private final AlertCertificates certificates;
+    private final ShareCombiner combiner;
+
+    /** Not yet certified, by digest. */
+    private final Map<Digest, OpenAlert> openAlerts = new TreeMap<>();
+
+    /** The forkers whose units have been examined since the start. */
+    private final BitSet examinedForkers = new BitSet();
+
+    private final BitSet unsyncedForkers = new BitSet();
+    private long nextAlertMillis = Long.MIN_VALUE;
+
+    public AlertSender(CoreContext context, UnitGraph graph, ForkRegistry forks, AlertCertificates certificates) {
+        this.context = context;
+        this.graph = graph;
+        this.forks = forks;
+        this.certificates = certificates;
+        combiner = new ShareCombiner(
+                context.cluster().getCheckpointThresholdKey(),
+                context.cluster().getSchemes(),
+                context.ports().tasks());
+    }
+
+    /** An empty value is a deleted record. */
+    public void loadRecords(Map<String, Bytes> safetyRecords) {
+        safetyRecords.forEach((key, value) -> {
+            if (key.startsWith(KEY_PREFIX) && !value.isEmpty()) {
+                collectShares((Alert) PeerMessage.decode(value));
+            }
+        });
+    }
+
+    /** Returns when to call it again. After a restart it finds the units whose alert did not reach the disk. */
+    public long sendAlertsIfDue() {
+        if (forks.getForkerCount() == examinedForkers.cardinality()) {
+            return Long.MAX_VALUE;
+        }
+        if (context.getNowMillis() < nextAlertMillis) {
+            return nextAlertMillis;
+        }
+        nextAlertMillis = context.getNowMillis() + ALERT_INTERVAL_MILLIS;
+        List<UnitReference> units = new ArrayList<>();
+        for (int forker : listNewForkers().stream().toArray()) {
+            examinedForkers.set(forker);
+            List<UnitReference> forkerUnits = listUnlistedUnits(forker);
+            if (units.size() + forkerUnits.size() > Alert.MAX_UNIT_COUNT) {
+                sendAlert(units);
+                units.clear();
+            }
+            units.addAll(forkerUnits);
+        }
+        sendAlert(units);
+        return Long.MAX_VALUE;
+    }
+
+    /** Sends the alerts that still lack this peer's share. */
+    public void repeatAlerts(int peer) {
+        for (OpenAlert open : openAlerts.values()) {
+            if (!open.collector().hasShare(peer)) {
+                context.ports().network().send(peer, open.alert());
+            }
+        }
+    }
+
+    public void handleShare(int peer, AlertShare share) {
+        OpenAlert open = openAlerts.get(share.alertDigest());
+        if (open != null) {
+            open.collector().addShare(peer, share.share());
+        }
+    }
+
+    /** True if a certificate for units of one of these creators is expected within a round trip. */
+    public boolean isAwaitingCertificate(BitSet creators) {
+        long oldestMillis = context.getNowMillis() - CERTIFICATION_MILLIS;
+        return listNewForkers().intersects(creators)
+                || unsyncedForkers.intersects(creators)
+                || openAlerts.values().stream()
+                        .anyMatch(open -> open.createdMillis() > oldestMillis
+                                && open.forkers().intersects(creators));
+    }
+
+    private BitSet listNewForkers() {
+        BitSet forkers = forks.copyForkers();
+        forkers.andNot(examinedForkers);
+        return forkers;
+    }
+
+    /** The units that peers may fetch from here and that neither a certificate nor an open alert lists. */
+    private List<UnitReference> listUnlistedUnits(int forker) {
+        return LongStream.rangeClosed(graph.getFloor(), graph.getHighestRound())
+                .mapToObj(round -> graph.findFirstUnit(round, forker))
+                .filter(unit -> unit != null && !graph.isInOldBlock(unit))
+                .map(AdmittedUnit::getReference)
+                .filter(unit -> certificates.findCertificate(unit) == null
+                        && openAlerts.values().stream()
+                                .noneMatch(open -> open.alert().listsUnit(unit)))
+                .toList();
+    }
+
+    private void sendAlert(List<UnitReference> units) {
+        if (units.isEmpty()) {
+            return;
+        }
+        Alert alert = new Alert(context.getOwnIndex(), units.stream().sorted().toList());
+        context.ports().store().putSafetyRecord(KEY_PREFIX + alert.computeDigest(), alert.encode());
+        unsyncedForkers.or(alert.collectForkers());
+        // Peers sign few alerts per forker. A restart without this record would produce another.
+        context.ports().store().requestSync(() -> {
+            unsyncedForkers.andNot(alert.collectForkers());
+            context.ports().network().broadcast(alert);
+            collectShares(alert);
+        });
+    }
+
+    private void collectShares(Alert alert) {
+        Digest digest = alert.computeDigest();
+        byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
+        ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
+            certificates.storeCertificate(new AlertCertificate(alert, signature));
+            openAlerts.remove(digest);
+            context.ports().store().putSafetyRecord(KEY_PREFIX + digest, Bytes.EMPTY);
+        });
+        openAlerts.put(digest, new OpenAlert(alert, alert.collectForkers(), collector, context.getNowMillis()));
+        collector.addShare(
+                context.getOwnIndex(),
+                Bytes.wrap(context.keys().checkpointShareKey().sign(message)));
+    }
+}

@@ -1,0 +1,129 @@
+package org.nauset.consensus.fork;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.AlertShare;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Genesis;
+
+/**
+ * Signs peers' alerts with the checkpoint share. It signs few alerts per sender and forker, which bounds the admissible
+ * variants of a unit.
+ */
+public final class AlertSigner {
+    /**
+     * Per sender and forker. A sender that has lost its disk may admit further units of the forker before it receives the
+     * proof again, and then needs another alert. More than half of the honest validators sign each certificate, so a lying
+     * sender obtains fewer than twice this many.
+     */
+    private static final int MAX_SIGNED_ALERTS = 3;
+
+    private static final String KEY_PREFIX = "alert-choice/";
+
+    /** The persisted decision to sign one alert. */
+    private record Choice(int sender, Digest alertDigest, BitSet forkers) {
+        static Choice read(ByteReader reader) {
+            return new Choice(
+                    reader.readUnsignedShort(),
+                    reader.readDigest(),
+                    reader.readBitSet("forkers", Genesis.MAX_VALIDATOR_COUNT));
+        }
+
+        Bytes encode() {
+            return new ByteWriter()
+                    .writeUnsignedShort(sender)
+                    .writeDigest(alertDigest)
+                    .writeBitSet(forkers)
+                    .toBytes();
+        }
+    }
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    private final ForkRegistry forks;
+
+    /** By sender and forker. */
+    private final int[][] choiceCounts;
+
+    private final Set<Digest> chosenAlerts = new HashSet<>();
+
+    /** By alert. A share is empty until its choice is durable and it has been computed. */
+    private final Map<Digest, Bytes> shares = new HashMap<>();
+
+    public AlertSigner(CoreContext context, UnitGraph graph, ForkRegistry forks) {
+        this.context = context;
+        this.graph = graph;
+        this.forks = forks;
+        choiceCounts = new int[context.getValidatorCount()][context.getValidatorCount()];
+    }
+
+    public void loadRecords(Map<String, Bytes> safetyRecords) {
+        safetyRecords.forEach((key, value) -> {
+            if (key.startsWith(KEY_PREFIX)) {
+                countChoice(ByteReader.decode(value, Choice::read));
+            }
+        });
+    }
+
+    public void handleAlert(int peer, Alert alert) {
+        if (alert.sender() != peer) {
+            return;
+        }
+        Choice choice = new Choice(peer, alert.computeDigest(), alert.collectForkers());
+        Digest digest = choice.alertDigest();
+        if (!chosenAlerts.contains(digest)) {
+            if (!isAcceptable(alert, choice)) {
+                return;
+            }
+            countChoice(choice);
+            context.ports().store().putSafetyRecord(KEY_PREFIX + digest, choice.encode());
+        }
+        Bytes share = shares.putIfAbsent(digest, Bytes.EMPTY);
+        if (share == null) {
+            // Sending the share before the choice is durable would permit a further choice after a restart.
+            context.ports().store().requestSync(() -> sendShare(peer, digest));
+        } else if (!share.isEmpty()) {
+            context.ports().network().send(peer, new AlertShare(digest, share));
+        }
+    }
+
+    /** The round limits keep a lying sender from obtaining a long or lasting certificate. */
+    private boolean isAcceptable(Alert alert, Choice choice) {
+        long roundCount = graph.getCeiling()
+                - graph.getCertifiedHeight()
+                + context.cluster().getParameters().gcDepth();
+        return alert.getHighestRound() <= graph.getCeiling()
+                && alert.units().size() <= roundCount * choice.forkers().cardinality()
+                && choice.forkers().stream()
+                        .allMatch(forker ->
+                                forks.isMuted(forker) && choiceCounts[choice.sender()][forker] < MAX_SIGNED_ALERTS);
+    }
+
+    private void countChoice(Choice choice) {
+        chosenAlerts.add(choice.alertDigest());
+        choice.forkers().stream().forEach(forker -> choiceCounts[choice.sender()][forker]++);
+    }
+
+    private void sendShare(int sender, Digest digest) {
+        byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
+        context.ports()
+                .tasks()
+                .runTask(
+                        TaskRunner.Priority.VERIFICATION,
+                        () -> Bytes.wrap(context.keys().checkpointShareKey().sign(message)),
+                        share -> {
+                            shares.put(digest, share);
+                            context.ports().network().send(sender, new AlertShare(digest, share));
+                        });
+    }
+}

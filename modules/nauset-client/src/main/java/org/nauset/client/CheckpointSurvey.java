@@ -148,6 +148,7 @@ final class CheckpointSurvey {
             isWaiting = false;
             if (status != null) {
                 statusNanos = System.nanoTime();
+                recordMutedValidators(status);
             }
             isStuck = false;
             isBehind = false;
@@ -172,6 +173,24 @@ final class CheckpointSurvey {
                 health.clearLagging(System.nanoTime());
             }
             recordCheckpoint(checkpoint);
+        }
+
+        /** A forker is known as soon as it is proven, also while the forks still stall the cluster. */
+        private void recordMutedValidators(ValidatorStatus status) {
+            int faultBound = context.getGenesis().getFaultBound();
+            status.getMutedValidatorsList().stream()
+                    .limit(probes.size())
+                    .filter(index -> index >= 0 && index < probes.size())
+                    .forEach(index -> {
+                        if (context.getDirectory()
+                                .getHealth(index)
+                                .recordMuteReport(connection.getValidatorIndex(), faultBound)) {
+                            LOGGER.warn(
+                                    "Avoiding validatorIndex={}: more than faultBound={} validators have muted it",
+                                    index,
+                                    faultBound);
+                        }
+                    });
         }
 
         private void recordCheckpoint(Checkpoint checkpoint) {

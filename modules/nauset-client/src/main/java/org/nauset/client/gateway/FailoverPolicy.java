@@ -61,7 +61,9 @@ final class FailoverPolicy {
         if (envelope.createdNanos - newestFinalNanos > 0) {
             newestFinalNanos = envelope.createdNanos;
         }
-        context.getProgress().recordReceipt(envelope.createdNanos, nowNanos);
+        if (context.getProgress().recordReceipt(envelope.createdNanos, nowNanos)) {
+            context.getDirectory().clearUnreachable(nowNanos);
+        }
     }
 
     /**

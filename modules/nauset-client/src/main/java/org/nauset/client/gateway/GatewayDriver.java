@@ -19,6 +19,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.SubmitResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -172,9 +173,12 @@ final class GatewayDriver implements ValidatorLink.Listener {
     }
 
     @Override
-    public void handleResults(ValidatorLink link, List<EnvelopeResult> results) {
+    public void handleResponse(ValidatorLink link, SubmitResponse response) {
         long nowNanos = System.nanoTime();
-        for (EnvelopeResult result : results) {
+        if (response.getHasBacklog()) {
+            links.recordBacklog(link, nowNanos);
+        }
+        for (EnvelopeResult result : response.getResultsList()) {
             if (!result.hasError() || !outbox.requeueRejected(link, result)) {
                 continue;
             }
@@ -278,8 +282,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
         if (failoverPolicy.tryStartSearch(outbox.getEnvelopes().size(), nowNanos)) {
             leaveFailedLinks(nowNanos);
         }
-        links.rebalanceLinks(
-                inFlightLimit.isCongested(nowNanos) ? outbox.getEnvelopes().size() : 0, nowNanos);
+        links.rebalanceLinks(outbox.getEnvelopes().size(), inFlightLimit.isCongested(nowNanos), nowNanos);
         links.ensureConnected(nextOrdinal, outbox.getEnvelopes().size(), nowNanos);
         boolean isProgressing = isProgressing(nowNanos);
         while (outbox.hasQueued()) {

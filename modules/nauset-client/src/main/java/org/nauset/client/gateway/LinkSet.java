@@ -28,11 +28,11 @@ import org.nauset.protocol.grpc.ValidatorStatus;
 final class LinkSet {
     /** With a third of the validators faulty, all three are faulty in under 4% of failovers. */
     private static final int RACE_SIZE = 3;
-    /** Keeps one gateway under a quarter of a unit, for 64 validators and rounds of 200 ms. */
-    private static final double ENVELOPES_PER_SECOND_PER_LINK = 800;
+    /** A link is passed over this long after a backlog report, which is longer than the interval between reports. */
+    private static final long BACKLOG_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** A congested gateway looks for spare capacity with one link per this many open envelopes. */
-    private static final double CONGESTED_ENVELOPES_PER_LINK = 64;
+    /** No link is added to a validator that reported a backlog within this time. */
+    private static final long BACKLOG_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A validator merges consecutive envelopes under one signature, so each link gets a run of at least this many. */
     private static final int RUN_ENVELOPE_COUNT = 40;
@@ -53,7 +53,7 @@ final class LinkSet {
     private final List<ValidatorLink> racing = new ArrayList<>();
     private final List<ValidatorLink> candidates = new ArrayList<>();
     private final List<ValidatorLink> retired = new ArrayList<>();
-    private final RateEstimator envelopeRate;
+    private final LinkDemand demand;
     private @Nullable ValidatorLink source;
     private @Nullable ValidatorLink turnLink;
     private int turnEnvelopeCount;
@@ -79,7 +79,7 @@ final class LinkSet {
         this.selector = selector;
         this.linkFactory = linkFactory;
         this.isOrdered = isOrdered;
-        envelopeRate = new RateEstimator(1, nowNanos);
+        demand = new LinkDemand(nowNanos);
         raceEndNanos = nowNanos;
         reconnectNanos = nowNanos;
         rebalanceNanos = nowNanos;
@@ -108,7 +108,7 @@ final class LinkSet {
         }
     }
 
-    /** Continues the current run, or else returns the link with room that has the least outstanding, or null. */
+    /** Continues the current run, or else returns the link with room that is least loaded, or null. */
     @Nullable
     ValidatorLink selectLink(long nowNanos) {
         if (turnLink != null
@@ -120,11 +120,7 @@ final class LinkSet {
         turnEnvelopeCount = 0;
         turnLink = null;
         for (ValidatorLink link : active) {
-            SendWindow window = link.getWindow();
-            if (window.hasRoom(nowNanos)
-                    && (turnLink == null
-                            || window.getOutstandingCount()
-                                    < turnLink.getWindow().getOutstandingCount())) {
+            if (link.getWindow().hasRoom(nowNanos) && (turnLink == null || isLessLoaded(link, turnLink, nowNanos))) {
                 turnLink = link;
             }
         }
@@ -141,7 +137,13 @@ final class LinkSet {
     }
 
     void recordNewEnvelopes(int count, long nowNanos) {
-        envelopeRate.addEvents(count, nowNanos);
+        demand.recordNewEnvelopes(count, nowNanos);
+    }
+
+    void recordBacklog(ValidatorLink link, long nowNanos) {
+        selector.recordBacklog(link.getValidatorIndex(), nowNanos);
+        demand.recordBacklog(nowNanos);
+        rebalanceNanos = nowNanos;
     }
 
     void sendRequest(ValidatorLink link, SubmitRequest request) {
@@ -213,6 +215,9 @@ final class LinkSet {
     /** @param isLate true if the link failed silently, which its replacement may do too */
     void removeLink(ValidatorLink link, boolean isLate, long nowNanos) {
         link.close();
+        if (demand.recordLostLink(link.getWindow().getOutstandingCount(), nowNanos)) {
+            rebalanceNanos = nowNanos;
+        }
         if (link.equals(source)) {
             source = null;
         }
@@ -238,9 +243,9 @@ final class LinkSet {
     /**
      * Adjusts the number of active links to the envelope rate, returns to the home validator and closes idle links.
      *
-     * @param congestedCount the number of open envelopes if validators keep refusing this gateway, and otherwise 0
+     * @param isCongested whether validators keep refusing this gateway
      */
-    void rebalanceLinks(int congestedCount, long nowNanos) {
+    void rebalanceLinks(int openEnvelopeCount, boolean isCongested, long nowNanos) {
         if (nowNanos - rebalanceNanos < 0 || active.isEmpty()) {
             return;
         }
@@ -252,29 +257,19 @@ final class LinkSet {
         if (!racing.isEmpty() || !candidates.isEmpty()) {
             return;
         }
-        double neededCount = isOrdered
-                ? 0
-                : Math.max(
-                        envelopeRate.getRate(nowNanos) / ENVELOPES_PER_SECOND_PER_LINK,
-                        congestedCount / CONGESTED_ENVELOPES_PER_LINK);
-        // However light, a gateway that is refused away from home tries a second validator, since others may crowd
-        // there.
-        if (!isOrdered && congestedCount > 0 && !isActive(selector.getHomeValidator())) {
-            neededCount = Math.max(2, neededCount);
+        if (!isOrdered) {
+            addNeededLinks(openEnvelopeCount, isCongested, nowNanos);
         }
-        int targetCount =
-                (int) Math.min(Math.ceil(neededCount), context.getGenesis().getValidatorCount());
-        if (targetCount > active.size()) {
-            selector.listAvailable(nowNanos).stream()
-                    .filter(validatorIndex -> !isActive(validatorIndex))
-                    .limit(targetCount - active.size())
-                    .forEach(this::addCandidate);
-        } else if (congestedCount == 0 && active.size() > Math.max(1, Math.ceil(neededCount * 2))) {
+        if (!candidates.isEmpty()) {
+            return;
+        }
+        if (!isCongested && demand.hasSurplus(active.size(), nowNanos)) {
             retireLink(active.get(active.size() - 1));
         } else if (nowNanos - returnNanos >= 0) {
             postponeReturn(nowNanos);
-            if (!isActive(selector.getHomeValidator()) && selector.isAvailable(selector.getHomeValidator(), nowNanos)) {
-                addCandidate(selector.getHomeValidator());
+            int home = selector.getHomeValidator();
+            if (!isActive(home) && selector.isAvailable(home, nowNanos)) {
+                addCandidate(home);
             }
         }
     }
@@ -287,6 +282,28 @@ final class LinkSet {
     @Override
     public String toString() {
         return "source=" + source + ", active=" + active + ", racing=" + racing + ", retired=" + retired;
+    }
+
+    private boolean isLessLoaded(ValidatorLink link, ValidatorLink other, long nowNanos) {
+        boolean hasBacklog = selector.hasBacklogSince(link.getValidatorIndex(), nowNanos - BACKLOG_PAUSE_NANOS);
+        return hasBacklog == selector.hasBacklogSince(other.getValidatorIndex(), nowNanos - BACKLOG_PAUSE_NANOS)
+                ? link.getWindow().getOutstandingCount() < other.getWindow().getOutstandingCount()
+                : !hasBacklog;
+    }
+
+    private void addNeededLinks(int openEnvelopeCount, boolean isCongested, long nowNanos) {
+        int missingCount = demand.computeNeededCount(
+                        isCongested ? openEnvelopeCount : 0, isActive(selector.getHomeValidator()), nowNanos)
+                - active.size();
+        int reliefCount = demand.takeReliefCount(active.size(), openEnvelopeCount);
+        if (missingCount > 0 || reliefCount > 0) {
+            selector.listAvailable(nowNanos).stream()
+                    .filter(validatorIndex -> !isActive(validatorIndex))
+                    .filter(validatorIndex -> missingCount > 0
+                            || !selector.hasBacklogSince(validatorIndex, nowNanos - BACKLOG_MEMORY_NANOS))
+                    .limit(missingCount > 0 ? missingCount : reliefCount)
+                    .forEach(this::addCandidate);
+        }
     }
 
     private void addCandidate(int validatorIndex) {

@@ -18,7 +18,6 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ReceiptBatch;
@@ -34,7 +33,7 @@ final class ValidatorLink {
         /** @param receipts verified, for this gateway, with ordinals that continue this link's stream */
         void handleReceipts(ValidatorLink link, List<Receipt> receipts);
 
-        void handleResults(ValidatorLink link, List<EnvelopeResult> results);
+        void handleResponse(ValidatorLink link, SubmitResponse response);
 
         /** @param isInvalidReply true if the validator has sent something that an honest one never does */
         void handleFailure(ValidatorLink link, ClientException error, boolean isInvalidReply);
@@ -160,7 +159,7 @@ final class ValidatorLink {
     private void handleResponse(SubmitResponse response) {
         if (!isClosed) {
             submitCall.request(1);
-            listener.handleResults(this, response.getResultsList());
+            listener.handleResponse(this, response);
         }
     }
 

@@ -35,6 +35,19 @@ final class ValidatorSelector {
                 .recordFailure(nowNanos);
     }
 
+    /** A backlog concerns one member: a validator serves the members within their share first. */
+    void recordBacklog(int validatorIndex, long nowNanos) {
+        context.getDirectory()
+                .getHealth(validatorIndex)
+                .recordBacklog(credentials.getCaller().memberIndex(), nowNanos);
+    }
+
+    boolean hasBacklogSince(int validatorIndex, long startNanos) {
+        return context.getDirectory()
+                .getHealth(validatorIndex)
+                .hasBacklogSince(credentials.getCaller().memberIndex(), startNanos);
+    }
+
     boolean isAvailable(int validatorIndex, long nowNanos) {
         return !hasOwnPenalty(validatorIndex, nowNanos)
                 && !context.getDirectory().getHealth(validatorIndex).hasPenalty(nowNanos);

@@ -27,6 +27,11 @@ public final class Penalty {
         return true;
     }
 
+    public synchronized void clearFailures(long nowNanos) {
+        failureCount = 0;
+        endNanos = nowNanos;
+    }
+
     public boolean isActive(long nowNanos) {
         return endNanos - nowNanos > 0;
     }

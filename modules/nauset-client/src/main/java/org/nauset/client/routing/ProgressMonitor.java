@@ -44,15 +44,17 @@ public final class ProgressMonitor {
         return timeoutNanos;
     }
 
-    /** Records a receipt for an envelope that was first sent at sendNanos. */
-    public void recordReceipt(long sendNanos, long nowNanos) {
+    /** Records a receipt for an envelope that was first sent at sendNanos. Returns true if it ends a stall. */
+    public boolean recordReceipt(long sendNanos, long nowNanos) {
         // Races between event loops can only move these hints back by the latency of one receipt.
         if (sendNanos - timelySendNanos > 0 && nowNanos - sendNanos < timeoutNanos) {
             timelySendNanos = sendNanos;
         }
+        boolean endsStall = isStalled(nowNanos) && nowNanos - sampleNanos > STALL_NANOS;
         if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
             addSample(nowNanos - sendNanos, nowNanos);
         }
+        return endsStall;
     }
 
     /**

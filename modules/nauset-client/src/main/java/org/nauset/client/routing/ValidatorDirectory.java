@@ -34,6 +34,11 @@ public final class ValidatorDirectory {
         return healths.stream().filter(health -> health.isFaulty(nowNanos)).count();
     }
 
+    /** Call when an outage has ended: its failures say nothing about single validators. */
+    public void clearUnreachable(long nowNanos) {
+        healths.forEach(health -> health.clearUnreachable(nowNanos));
+    }
+
     /** The validator that a client of this member uses while nothing fails. */
     public int getHomeValidator(int memberIndex) {
         return preferredValidators.isEmpty() ? memberIndex : preferredValidators.get(0);
@@ -58,13 +63,15 @@ public final class ValidatorDirectory {
                 .toList();
     }
 
-    /** The round trip within which a tenth of the validators are available. Shorter ones count as this one. */
+    /** The round trip within which as many validators are available as have failed, and at least a tenth of all. Shorter ones count as this one. */
     private long computeMinRoundTripNanos(long nowNanos) {
+        long failedCount =
+                healths.stream().filter(health -> health.hasPenalty(nowNanos)).count();
         return healths.stream()
                 .filter(health -> !health.hasPenalty(nowNanos))
                 .mapToLong(ValidatorHealth::getRoundTripNanos)
                 .sorted()
-                .limit(healths.size() / SPREAD_DIVISOR)
+                .limit(Math.max(failedCount, healths.size() / SPREAD_DIVISOR))
                 .max()
                 .orElse(0);
     }

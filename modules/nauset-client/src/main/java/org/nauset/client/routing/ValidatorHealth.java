@@ -1,6 +1,9 @@
 package org.nauset.client.routing;
 
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** What this process has observed of one validator. Thread-safe; every value is a hint that affects only routing. */
@@ -13,12 +16,20 @@ public final class ValidatorHealth {
 
     private final Penalty unreachable;
     private final Penalty faulty;
+
+    /** By member, when this validator last reported a backlog. */
+    private final Map<Integer, Long> backlogNanos = new ConcurrentHashMap<>();
+
+    /** The validators that have reported this one as muted. Guarded by this. */
+    private final BitSet muteReporters = new BitSet();
+
     private volatile long roundTripNanos = UNKNOWN_ROUND_TRIP_NANOS;
     private volatile long inclusionNanos;
     private volatile long includedSendNanos;
     private volatile long deliveryNanos;
     private volatile long refusalNanos;
     private volatile long laggingEndNanos;
+    private volatile boolean isMuted;
 
     ValidatorHealth(long nowNanos) {
         unreachable = new Penalty(Duration.ofSeconds(2), Duration.ofSeconds(30), nowNanos);
@@ -41,7 +52,19 @@ public final class ValidatorHealth {
     }
 
     public boolean isFaulty(long nowNanos) {
-        return faulty.isActive(nowNanos);
+        return isMuted || faulty.isActive(nowNanos);
+    }
+
+    /** More than faultBound reporters include an honest one, which holds a fork proof. Returns true when they first do. */
+    public synchronized boolean recordMuteReport(int reporterIndex, int faultBound) {
+        boolean wasMuted = isMuted;
+        muteReporters.set(reporterIndex);
+        isMuted = muteReporters.cardinality() > faultBound;
+        return isMuted && !wasMuted;
+    }
+
+    void clearUnreachable(long nowNanos) {
+        unreachable.clearFailures(nowNanos);
     }
 
     /** The cluster certifies blocks without this validator, so connected gateways leave. Returns whether that is new. */
@@ -61,7 +84,7 @@ public final class ValidatorHealth {
 
     /** Whether new connections should avoid this validator. */
     public boolean hasPenalty(long nowNanos) {
-        return unreachable.isActive(nowNanos) || faulty.isActive(nowNanos) || isLagging(nowNanos);
+        return unreachable.isActive(nowNanos) || isFaulty(nowNanos) || isLagging(nowNanos);
     }
 
     /** An envelope that was last sent to this validator, at sendNanos, has become final. */
@@ -78,6 +101,15 @@ public final class ValidatorHealth {
     /** This validator has refused an envelope as OVERLOADED. */
     public void recordRefusal(long nowNanos) {
         refusalNanos = nowNanos;
+    }
+
+    public void recordBacklog(int memberIndex, long nowNanos) {
+        backlogNanos.put(memberIndex, nowNanos);
+    }
+
+    public boolean hasBacklogSince(int memberIndex, long startNanos) {
+        Long reportNanos = backlogNanos.get(memberIndex);
+        return reportNanos != null && reportNanos - startNanos > 0;
     }
 
     public boolean hasRefusedSince(long startNanos) {

@@ -79,6 +79,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private long cutOffNanos;
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
+    private volatile boolean hasBacklog;
+    private volatile List<Integer> mutedValidators = List.of();
 
     FakeValidator(int validatorIndex, FakeCluster cluster, TlsIdentity identity) throws IOException {
         this.validatorIndex = validatorIndex;
@@ -106,6 +108,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** Envelopes beyond this many accepted and unordered ones are refused as OVERLOADED. */
     public void setMaxQueuedCount(int maxQueuedCount) {
         this.maxQueuedCount = maxQueuedCount;
+    }
+
+    /** If true, every request gets a backlog report. */
+    public void setHasBacklog(boolean hasBacklog) {
+        this.hasBacklog = hasBacklog;
+    }
+
+    public void setMutedValidators(List<Integer> mutedValidators) {
+        this.mutedValidators = mutedValidators;
     }
 
     /** Closes all connections. Accepted envelopes may still be ordered. */
@@ -141,6 +152,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     request.getEnvelopesList()
                             .forEach(
                                     encoded -> admitEnvelope(Envelope.decode(ApiMessages.toBytes(encoded)), responses));
+                    if (hasBacklog) {
+                        responses.onNext(
+                                SubmitResponse.newBuilder().setHasBacklog(true).build());
+                    }
                 }
             }
 
@@ -247,6 +262,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             return Optional.of(ValidatorStatus.newBuilder()
                     .setValidatorIndex(validatorIndex)
                     .setPhase(ValidatorStatus.Phase.ACTIVE)
+                    .addAllMutedValidators(mutedValidators)
                     .setMillisSinceCheckpoint(
                             isCutOff ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cutOffNanos) : 0)
                     .setCheckpoint(ApiMessages.toByteString(checkpoint))

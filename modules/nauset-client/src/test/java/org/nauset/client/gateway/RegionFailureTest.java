@@ -14,6 +14,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.routing.ValidatorHealth;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 
 /** The f nearest validators fail together, so no receipt shows the process that the cluster is running. */
 class RegionFailureTest {
@@ -57,6 +61,34 @@ class RegionFailureTest {
         cluster.getValidator(9).setBehavior(Behavior.CUT_OFF);
         TimeUnit.NANOSECONDS.sleep(2 * cluster.getContext().getProgress().getTimeoutNanos());
         assertThat(IntStream.range(0, 10)).noneMatch(index -> getHealth(index).isLagging(System.nanoTime()));
+    }
+
+    @Test
+    void avoidsOnlyAValidatorThatMoreThanTheFaultBoundHaveMuted() {
+        cluster.getValidators()
+                .subList(3, 6)
+                .forEach(validator -> validator.setMutedValidators(List.of(-1, 0, 0, 1, 10)));
+        cluster.getValidator(6).setMutedValidators(List.of(1));
+        FakeCluster.waitUntil(() -> requestSurveyHeight() > 0 && getHealth(1).isFaulty(System.nanoTime()));
+        assertThat(getHealth(0).isFaulty(System.nanoTime())).isFalse();
+    }
+
+    @Test
+    void firstReceiptAfterAStallClearsTheUnreachableValidators() {
+        FailoverPolicy policy = new FailoverPolicy(cluster.getContext(), cluster.getGatewayCredentials(0));
+        long startNanos = System.nanoTime();
+        PendingEnvelope envelope = new PendingEnvelope(
+                Envelope.createUnsigned(EntryKind.INSTRUCTION, false, Digest.ZERO, 0, List.of(Bytes.EMPTY)),
+                startNanos);
+        getHealth(5).markUnreachable(startNanos);
+        policy.recordReceipt(envelope, startNanos);
+        assertThat(getHealth(5).hasPenalty(startNanos)).isTrue();
+
+        long endNanos = startNanos + TimeUnit.SECONDS.toNanos(10);
+        cluster.getContext().getProgress().recordWait(endNanos - startNanos, endNanos);
+        getHealth(5).markUnreachable(endNanos);
+        policy.recordReceipt(envelope, endNanos);
+        assertThat(getHealth(5).hasPenalty(endNanos)).isFalse();
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.api.ApiErrors;
@@ -32,6 +33,9 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
             "the member's share of this validator is used up",
             SubmissionQueue.RETRY_DELAY_MILLIS);
 
+    /** Each report costs a packet. */
+    private static final long BACKLOG_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private record SkippedEnvelope(Envelope envelope, EnvelopeOutcome outcome) {}
 
     private final ApiContext context;
@@ -43,6 +47,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     private final List<SkippedEnvelope> skippedEnvelopes = new ArrayList<>();
 
     private boolean isAwaitingRequest;
+    private long nextBacklogReportNanos = System.nanoTime();
 
     SubmitCall(
             ApiContext context,
@@ -77,7 +82,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
             processEnvelope(request.getEnvelopes(index), statusError, request.getReportAcceptance(), response);
             connectionError = session.connection().findBadSignatureError();
         }
-        if (response.getResultsCount() > 0) {
+        response.setHasBacklog(tryStartBacklogReport());
+        if (response.getResultsCount() > 0 || response.getHasBacklog()) {
             for (EnvelopeResult result : response.getResultsList()) {
                 if (result.hasError()) {
                     session.refusals().recordRefusal(result.getError());
@@ -117,6 +123,15 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         } catch (RejectedExecutionException exception) {
             // The validator is stopping, and the connection with it.
         }
+    }
+
+    private boolean tryStartBacklogReport() {
+        if (!context.submissionQueue().isBacklogged(session.caller().memberIndex())
+                || System.nanoTime() - nextBacklogReportNanos < 0) {
+            return false;
+        }
+        nextBacklogReportNanos = System.nanoTime() + BACKLOG_REPORT_INTERVAL_NANOS;
+        return true;
     }
 
     /** A client that does not read its responses is not read from, which bounds the unsent responses. */

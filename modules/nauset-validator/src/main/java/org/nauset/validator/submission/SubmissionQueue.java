@@ -56,6 +56,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final ClusterUsage usage;
     private final MemberShares shares;
     private final GatewayShares gatewayShares;
+    private final BacklogDetector backlogs;
     private final PriorityQueue<Submission> queued = new PriorityQueue<>();
     private final IdentityHashMap<List<Envelope>, OwnUnit> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
@@ -86,6 +87,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
         shares = new MemberShares(memberCount, validatorIndex, usage);
         gatewayShares = new GatewayShares(memberCount);
+        backlogs = new BacklogDetector(memberCount);
     }
 
     /**
@@ -161,6 +163,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
             shares.recordTaken(next);
             gatewayShares.recordTaken(next);
         }
+        backlogs.recordUnit(memberIndex -> shares.getQueuedCost(memberIndex) > 0, nowMillis);
         if (!envelopes.isEmpty()) {
             inFlight.put(envelopes, new OwnUnit(submissions, unitBudget.recordCreation(nowMillis)));
         }
@@ -192,6 +195,11 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 listener.handleOutcome(submission.envelope, outcomes.get(index));
             }
         }
+    }
+
+    /** See {@link BacklogDetector}. */
+    public boolean isBacklogged(int memberIndex) {
+        return backlogs.isBacklogged(memberIndex);
     }
 
     public synchronized SubmissionStatistics getStatistics() {

@@ -1,0 +1,81 @@
+package org.nauset.client.gateway;
+
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Decides how many links an unordered gateway uses. Event loop only. See journal/load-balancing.md. */
+final class LinkDemand {
+    /** Keeps one gateway under half of a unit, for 64 validators and rounds of 200 ms. */
+    private static final double ENVELOPES_PER_SECOND_PER_LINK = 800;
+
+    /** A congested gateway looks for spare capacity with one link per this many open envelopes. */
+    private static final double CONGESTED_ENVELOPES_PER_LINK = 64;
+
+    /**
+     * After a backlog report, a gateway has at most one further link per this many open envelopes. A remainder counts as a
+     * probability, so the new connections are few and go to the gateways that cause most of the load.
+     */
+    private static final double BACKLOGGED_ENVELOPES_PER_LINK = 32;
+
+    /** Links that relieved a backlog stay this long, because closing them would renew it. */
+    private static final long BACKLOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private final RateEstimator envelopeRate;
+    private long backlogNanos;
+    private boolean hasNewBacklog;
+
+    LinkDemand(long nowNanos) {
+        envelopeRate = new RateEstimator(1, nowNanos);
+        backlogNanos = nowNanos - BACKLOG_HOLD_NANOS;
+    }
+
+    void recordNewEnvelopes(int count, long nowNanos) {
+        envelopeRate.addEvents(count, nowNanos);
+    }
+
+    void recordBacklog(long nowNanos) {
+        backlogNanos = nowNanos;
+        hasNewBacklog = true;
+    }
+
+    /** Returns true if resending the link's envelopes through one validator would cause a backlog there. */
+    boolean recordLostLink(int outstandingCount, long nowNanos) {
+        boolean isBacklog = outstandingCount >= BACKLOGGED_ENVELOPES_PER_LINK;
+        if (isBacklog) {
+            recordBacklog(nowNanos);
+        }
+        return isBacklog;
+    }
+
+    /**
+     * The links that the gateway needs whether or not their validators have reported a backlog.
+     *
+     * @param congestedCount the number of open envelopes if validators keep refusing this gateway, and otherwise 0
+     */
+    int computeNeededCount(int congestedCount, boolean isAtHome, long nowNanos) {
+        double count = Math.max(getRateLinkCount(nowNanos), congestedCount / CONGESTED_ENVELOPES_PER_LINK);
+        // However light, a gateway that is refused away from home tries a second validator: others may crowd there.
+        return Math.max(congestedCount > 0 && !isAtHome ? 2 : 1, (int) Math.ceil(count));
+    }
+
+    /** The links to add for the backlog reports since the previous call. The links at most double. */
+    int takeReliefCount(int activeCount, int openEnvelopeCount) {
+        if (!hasNewBacklog) {
+            return 0;
+        }
+        hasNewBacklog = false;
+        int maxCount = 1
+                + (int) (openEnvelopeCount / BACKLOGGED_ENVELOPES_PER_LINK
+                        + ThreadLocalRandom.current().nextDouble());
+        return Math.max(0, Math.min(maxCount - activeCount, activeCount));
+    }
+
+    boolean hasSurplus(int activeCount, long nowNanos) {
+        return nowNanos - backlogNanos >= BACKLOG_HOLD_NANOS
+                && activeCount > Math.max(1, Math.ceil(2 * getRateLinkCount(nowNanos)));
+    }
+
+    private double getRateLinkCount(long nowNanos) {
+        return envelopeRate.getRate(nowNanos) / ENVELOPES_PER_SECOND_PER_LINK;
+    }
+}

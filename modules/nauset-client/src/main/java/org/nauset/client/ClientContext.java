@@ -196,7 +196,10 @@ public final class ClientContext implements AutoCloseable {
                 .build();
         AuthenticationToken token = AuthenticationToken.sign(
                 getSigningContext(), credentials.getCaller(), credentials.getKey(), validatorIndex);
-        return new ValidatorConnection(validatorIndex, channel, token.encode(), connectionBudget);
+        int memberIndex = credentials.getCaller().memberIndex();
+        connectionBudget.addConnections(memberIndex, 1);
+        return new ValidatorConnection(
+                validatorIndex, channel, token.encode(), () -> connectionBudget.addConnections(memberIndex, -1));
     }
 
     /** The validators in the order in which a client of this member tries them. */

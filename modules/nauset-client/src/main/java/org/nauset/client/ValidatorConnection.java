@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.nauset.client.routing.ConnectionBudget;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
@@ -36,16 +35,15 @@ public final class ValidatorConnection implements AutoCloseable {
     private final int validatorIndex;
     private final ManagedChannel channel;
     private final byte[] token;
-    private final ConnectionBudget budget;
+    private final Runnable closeListener;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final Set<ClientCall<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
 
-    ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token, ConnectionBudget budget) {
+    ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token, Runnable closeListener) {
         this.validatorIndex = validatorIndex;
         this.channel = channel;
         this.token = token;
-        this.budget = budget;
-        budget.addConnections(1);
+        this.closeListener = closeListener;
     }
 
     public int getValidatorIndex() {
@@ -124,7 +122,7 @@ public final class ValidatorConnection implements AutoCloseable {
     public void close() {
         if (!isClosed.getAndSet(true)) {
             channel.shutdownNow();
-            budget.addConnections(-1);
+            closeListener.run();
             openCalls.forEach(ValidatorConnection::discardMessages);
         }
     }

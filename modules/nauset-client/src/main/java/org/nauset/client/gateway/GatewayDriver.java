@@ -99,7 +99,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
     }
 
     void start() {
-        context.getConnectionBudget().addGateways(1);
+        context.getConnectionBudget().addGateways(credentials.getCaller().memberIndex(), 1);
         eventLoop.execute(this::runStep);
     }
 
@@ -134,7 +134,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
         table.close(reason).forEach(instruction -> instruction.outcome.completeExceptionally(reason));
         table.signalCapacity();
         connectionFuture.completeExceptionally(reason);
-        context.getConnectionBudget().addGateways(-1);
+        context.getConnectionBudget().addGateways(credentials.getCaller().memberIndex(), -1);
         if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(links::close);
         }
@@ -175,7 +175,9 @@ final class GatewayDriver implements ValidatorLink.Listener {
     @Override
     public void handleResponse(ValidatorLink link, SubmitResponse response) {
         long nowNanos = System.nanoTime();
-        if (response.getHasBacklog()) {
+        if (response.getHasBacklog()
+                || response.getResultsList().stream()
+                        .anyMatch(result -> result.getError().getCode() == ErrorCode.OVERLOADED)) {
             links.recordBacklog(link, nowNanos);
         }
         for (EnvelopeResult result : response.getResultsList()) {

@@ -94,7 +94,7 @@ final class LinkSet {
         if (active.isEmpty()
                 && nowNanos - reconnectNanos >= 0
                 && context.getConnectionBudget().canStartHandshake(waitingEnvelopeCount)) {
-            boolean canRace = shouldRace && context.getConnectionBudget().hasSpareConnection();
+            boolean canRace = shouldRace && hasSpareConnection();
             boolean includesDistant = hasLateFailure || failureCount > RACE_SIZE;
             for (int validatorIndex : selector.selectReplacements(canRace ? RACE_SIZE : 1, includesDistant, nowNanos)) {
                 ValidatorLink link = linkFactory.apply(validatorIndex);
@@ -307,7 +307,7 @@ final class LinkSet {
     }
 
     private void addCandidate(int validatorIndex) {
-        if (!context.getConnectionBudget().hasSpareConnection()) {
+        if (!hasSpareConnection()) {
             return;
         }
         ValidatorLink link = linkFactory.apply(validatorIndex);
@@ -353,6 +353,10 @@ final class LinkSet {
             link.stopWatching();
             source = null;
         }
+    }
+
+    private boolean hasSpareConnection() {
+        return context.getConnectionBudget().hasSpareConnection(selector.getMemberIndex());
     }
 
     private boolean isActive(int validatorIndex) {

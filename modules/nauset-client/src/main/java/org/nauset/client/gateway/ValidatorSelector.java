@@ -24,8 +24,12 @@ final class ValidatorSelector {
         this.credentials = credentials;
     }
 
+    int getMemberIndex() {
+        return credentials.getCaller().memberIndex();
+    }
+
     int getHomeValidator() {
-        return context.getDirectory().getHomeValidator(credentials.getCaller().memberIndex());
+        return context.getDirectory().getHomeValidator(getMemberIndex());
     }
 
     void avoidValidator(int validatorIndex, long nowNanos) {
@@ -37,15 +41,11 @@ final class ValidatorSelector {
 
     /** A backlog concerns one member: a validator serves the members within their share first. */
     void recordBacklog(int validatorIndex, long nowNanos) {
-        context.getDirectory()
-                .getHealth(validatorIndex)
-                .recordBacklog(credentials.getCaller().memberIndex(), nowNanos);
+        context.getDirectory().getHealth(validatorIndex).recordBacklog(getMemberIndex(), nowNanos);
     }
 
     boolean hasBacklogSince(int validatorIndex, long startNanos) {
-        return context.getDirectory()
-                .getHealth(validatorIndex)
-                .hasBacklogSince(credentials.getCaller().memberIndex(), startNanos);
+        return context.getDirectory().getHealth(validatorIndex).hasBacklogSince(getMemberIndex(), startNanos);
     }
 
     boolean isAvailable(int validatorIndex, long nowNanos) {

@@ -1,11 +1,16 @@
 package org.nauset.client.routing;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Limits the connections of one process, and the rate at which late receipts open new ones. Thread-safe. */
 public final class ConnectionBudget {
     /** Lets a few gateways spread their load and probe the validators of the largest cluster. */
     private static final int SPARE_CONNECTION_COUNT = 256;
+    /** What one member's gateways may open beyond their share, however many other members in the process have opened. */
+    private static final int MEMBER_SPARE_CONNECTION_COUNT = 32;
+
     /** Enough to find out soon that the cluster is running, and negligible while it is not. */
     private static final double SPECULATIVE_FAILOVERS_PER_SECOND = 5;
     /** Moves a third of the gateways in about 3 s, when validators censor only some of their gateways. */
@@ -19,14 +24,24 @@ public final class ConnectionBudget {
     /** Few gateways have this many envelopes waiting, and they carry most of the instructions. */
     private static final int URGENT_ENVELOPE_COUNT = 8;
 
+    private static final class Usage {
+        final AtomicInteger connectionCount = new AtomicInteger();
+        final AtomicInteger gatewayCount = new AtomicInteger();
+
+        boolean hasRoom(int spareCount) {
+            return connectionCount.get() < gatewayCount.get() * 3 / 2 + spareCount;
+        }
+    }
+
     private final AtomicInteger handshakeCount = new AtomicInteger();
-    private final AtomicInteger connectionCount = new AtomicInteger();
-    private final AtomicInteger gatewayCount = new AtomicInteger();
+    private final Usage total = new Usage();
+    private final Map<Integer, Usage> usageByMember = new ConcurrentHashMap<>();
     private final TokenBucket speculativeFailovers = new TokenBucket(System.nanoTime());
     private final TokenBucket overtakenFailovers = new TokenBucket(System.nanoTime());
 
-    public void addConnections(int delta) {
-        connectionCount.addAndGet(delta);
+    public void addConnections(int memberIndex, int delta) {
+        total.connectionCount.addAndGet(delta);
+        getUsage(memberIndex).connectionCount.addAndGet(delta);
     }
 
     public void addHandshakes(int delta) {
@@ -39,23 +54,28 @@ public final class ConnectionBudget {
                 || handshakeCount.get() < (waitingEnvelopeCount > 0 ? MAX_HANDSHAKE_COUNT : MAX_HANDSHAKE_COUNT / 2);
     }
 
-    public void addGateways(int delta) {
-        gatewayCount.addAndGet(delta);
+    public void addGateways(int memberIndex, int delta) {
+        total.gatewayCount.addAndGet(delta);
+        getUsage(memberIndex).gatewayCount.addAndGet(delta);
     }
 
     public int getConnectionCount() {
-        return connectionCount.get();
+        return total.connectionCount.get();
     }
 
-    /** Whether a gateway may open a connection beyond its first. 9,000 gateways stay under 14,000 descriptors. */
-    public boolean hasSpareConnection() {
-        return connectionCount.get() < gatewayCount.get() * 3 / 2 + SPARE_CONNECTION_COUNT;
+    /** Whether a gateway may open a connection beyond its first. An overloaded member cannot use up another's share. */
+    public boolean hasSpareConnection(int memberIndex) {
+        return total.hasRoom(SPARE_CONNECTION_COUNT) || getUsage(memberIndex).hasRoom(MEMBER_SPARE_CONNECTION_COUNT);
     }
 
     /** @param isOvertaken whether an envelope sent later is already final, which rules out a pause of the cluster */
     public synchronized boolean tryAcquireFailover(boolean isOvertaken, long nowNanos) {
-        double overtakenRate = gatewayCount.get() * OVERTAKEN_FAILOVERS_PER_GATEWAY_SECOND;
+        double overtakenRate = total.gatewayCount.get() * OVERTAKEN_FAILOVERS_PER_GATEWAY_SECOND;
         return (isOvertaken && overtakenFailovers.tryAcquire(overtakenRate, nowNanos))
                 || speculativeFailovers.tryAcquire(SPECULATIVE_FAILOVERS_PER_SECOND, nowNanos);
+    }
+
+    private Usage getUsage(int memberIndex) {
+        return usageByMember.computeIfAbsent(memberIndex, index -> new Usage());
     }
 }

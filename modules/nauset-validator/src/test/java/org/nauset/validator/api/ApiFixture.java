@@ -85,7 +85,8 @@ final class ApiFixture implements AutoCloseable {
     }
 
     final InMemoryLedger ledger = new InMemoryLedger(GENESIS);
-    final SubmissionQueue queue = new SubmissionQueue(GENESIS, 0, new ManualClock(), () -> {}, _ -> {});
+    final ManualClock clock = new ManualClock();
+    final SubmissionQueue queue = new SubmissionQueue(GENESIS, 0, clock, () -> {}, _ -> {});
     final BufferBudget bufferBudget = new BufferBudget(GENESIS.getValidatorCount(), MAX_BUFFER_BYTES);
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     final ApiServer server;

@@ -6,7 +6,7 @@ import org.nauset.consensus.port.Clock;
 public final class ManualClock implements Clock {
     private long nowMillis;
 
-    void advanceTime(long millis) {
+    public void advanceTime(long millis) {
         nowMillis += millis;
     }
 

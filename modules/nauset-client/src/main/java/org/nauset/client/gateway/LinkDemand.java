@@ -58,12 +58,15 @@ final class LinkDemand {
         return Math.max(congestedCount > 0 && !isAtHome ? 2 : 1, (int) Math.ceil(count));
     }
 
-    /** The links to add for the backlog reports since the previous call. The links at most double. */
-    int takeReliefCount(int activeCount, int openEnvelopeCount) {
-        if (!hasNewBacklog) {
-            return 0;
-        }
+    /** Whether a backlog has been recorded since the previous call. */
+    boolean takeBacklogReport() {
+        boolean hasReport = hasNewBacklog;
         hasNewBacklog = false;
+        return hasReport;
+    }
+
+    /** The links to add after a backlog report. They at most double the active ones. */
+    static int computeReliefCount(int activeCount, int openEnvelopeCount) {
         int maxCount = 1
                 + (int) (openEnvelopeCount / BACKLOGGED_ENVELOPES_PER_LINK
                         + ThreadLocalRandom.current().nextDouble());

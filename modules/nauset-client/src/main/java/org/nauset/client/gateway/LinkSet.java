@@ -31,9 +31,6 @@ final class LinkSet {
     /** A link is passed over this long after a backlog report, which is longer than the interval between reports. */
     private static final long BACKLOG_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** No link is added to a validator that reported a backlog within this time. */
-    private static final long BACKLOG_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     /** A validator merges consecutive envelopes under one signature, so each link gets a run of at least this many. */
     private static final int RUN_ENVELOPE_COUNT = 40;
 
@@ -258,14 +255,9 @@ final class LinkSet {
             return;
         }
         if (!isOrdered) {
-            addNeededLinks(openEnvelopeCount, isCongested, nowNanos);
+            adjustToDemand(openEnvelopeCount, isCongested, nowNanos);
         }
-        if (!candidates.isEmpty()) {
-            return;
-        }
-        if (!isCongested && demand.hasSurplus(active.size(), nowNanos)) {
-            retireLink(active.get(active.size() - 1));
-        } else if (nowNanos - returnNanos >= 0) {
+        if (candidates.isEmpty() && nowNanos - returnNanos >= 0) {
             postponeReturn(nowNanos);
             int home = selector.getHomeValidator();
             if (!isActive(home) && selector.isAvailable(home, nowNanos)) {
@@ -291,19 +283,29 @@ final class LinkSet {
                 : !hasBacklog;
     }
 
-    private void addNeededLinks(int openEnvelopeCount, boolean isCongested, long nowNanos) {
-        int missingCount = demand.computeNeededCount(
-                        isCongested ? openEnvelopeCount : 0, isActive(selector.getHomeValidator()), nowNanos)
-                - active.size();
-        int reliefCount = demand.takeReliefCount(active.size(), openEnvelopeCount);
-        if (missingCount > 0 || reliefCount > 0) {
-            selector.listAvailable(nowNanos).stream()
-                    .filter(validatorIndex -> !isActive(validatorIndex))
-                    .filter(validatorIndex -> missingCount > 0
-                            || !selector.hasBacklogSince(validatorIndex, nowNanos - BACKLOG_MEMORY_NANOS))
-                    .limit(missingCount > 0 ? missingCount : reliefCount)
-                    .forEach(this::addCandidate);
+    private void adjustToDemand(int openEnvelopeCount, boolean isCongested, long nowNanos) {
+        int neededCount = demand.computeNeededCount(
+                isCongested ? openEnvelopeCount : 0, isActive(selector.getHomeValidator()), nowNanos);
+        if (neededCount > active.size()) {
+            addCandidates(selector.listAvailable(nowNanos), neededCount - active.size());
+        } else if (demand.takeBacklogReport()) {
+            List<Integer> alternatives = selector.listWithoutBacklog(nowNanos);
+            // If the member has a backlog everywhere, it exceeds its share, and further links only lengthen its queues.
+            if (alternatives.isEmpty() && active.size() > neededCount) {
+                retireLastLink();
+            } else {
+                addCandidates(alternatives, LinkDemand.computeReliefCount(active.size(), openEnvelopeCount));
+            }
+        } else if (!isCongested && demand.hasSurplus(active.size(), nowNanos)) {
+            retireLastLink();
         }
+    }
+
+    private void addCandidates(List<Integer> validators, int maxCount) {
+        validators.stream()
+                .filter(validatorIndex -> !isActive(validatorIndex))
+                .limit(maxCount)
+                .forEach(this::addCandidate);
     }
 
     private void addCandidate(int validatorIndex) {
@@ -339,15 +341,15 @@ final class LinkSet {
                 || (isOrdered && active.get(0).getWindow().getOutstandingCount() > 0)) {
             link.close();
         } else if (link.getValidatorIndex() == selector.getHomeValidator()) {
-            retireLink(active.get(active.size() - 1));
+            retireLastLink();
             active.add(0, link);
         } else {
             active.add(link);
         }
     }
 
-    private void retireLink(ValidatorLink link) {
-        active.remove(link);
+    private void retireLastLink() {
+        ValidatorLink link = active.remove(active.size() - 1);
         retired.add(link);
         if (link.equals(source)) {
             link.stopWatching();

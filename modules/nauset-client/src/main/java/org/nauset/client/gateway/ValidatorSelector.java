@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -15,6 +16,9 @@ import org.nauset.client.routing.ValidatorHealth;
 
 /** Chooses validators for one gateway, from the process's shared knowledge and the gateway's own failures. */
 final class ValidatorSelector {
+    /** No link is added to relieve a backlog if its validator has reported one within this time. */
+    private static final long BACKLOG_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ClientContext context;
     private final Credentials credentials;
     private final Map<Integer, Penalty> penalties = new HashMap<>();
@@ -56,6 +60,12 @@ final class ValidatorSelector {
     /** The validators without a penalty, nearest first. */
     List<Integer> listAvailable(long nowNanos) {
         return filterAvailable(context.listValidators(credentials), nowNanos);
+    }
+
+    List<Integer> listWithoutBacklog(long nowNanos) {
+        return listAvailable(nowNanos).stream()
+                .filter(validatorIndex -> !hasBacklogSince(validatorIndex, nowNanos - BACKLOG_MEMORY_NANOS))
+                .toList();
     }
 
     /**

@@ -34,17 +34,10 @@ class LoadBalancingTest {
 
     @Test
     void backlogAtMostDoublesTheLinksUpToOnePer32OpenEnvelopes() {
-        LinkDemand demand = new LinkDemand(0);
-        assertThat(demand.takeReliefCount(2, 320)).isZero();
-
-        demand.recordBacklog(0);
-        assertThat(demand.takeReliefCount(2, 320)).isEqualTo(2);
-        assertThat(demand.takeReliefCount(4, 320)).isZero();
-
-        demand.recordBacklog(0);
-        assertThat(demand.takeReliefCount(8, 320)).isEqualTo(3);
-        demand.recordBacklog(0);
-        assertThat(demand.takeReliefCount(11, 320)).isZero();
+        assertThat(LinkDemand.computeReliefCount(2, 320)).isEqualTo(2);
+        assertThat(LinkDemand.computeReliefCount(8, 320)).isEqualTo(3);
+        assertThat(LinkDemand.computeReliefCount(12, 320)).isZero();
+        assertThat(LinkDemand.computeReliefCount(1, 0)).isZero();
     }
 
     @Test

@@ -10,8 +10,12 @@ import org.nauset.protocol.envelope.Envelope;
 public interface EnvelopeQueue {
     boolean isEmpty();
 
-    /** Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, in arrival order per gateway. */
-    List<Envelope> takeEnvelopes();
+    /**
+     * Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, in arrival order per gateway.
+     *
+     * @param roundCount the rounds since the previous own unit; 1 unless this validator has skipped rounds
+     */
+    List<Envelope> takeEnvelopes(long roundCount);
 
     /** Their unit can no longer be ordered, so they are queued again. */
     void requeueEnvelopes(List<Envelope> envelopes);

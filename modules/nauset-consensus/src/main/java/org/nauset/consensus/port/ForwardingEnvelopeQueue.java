@@ -17,8 +17,8 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
-    public List<Envelope> takeEnvelopes() {
-        return queue.takeEnvelopes();
+    public List<Envelope> takeEnvelopes(long roundCount) {
+        return queue.takeEnvelopes(roundCount);
     }
 
     @Override

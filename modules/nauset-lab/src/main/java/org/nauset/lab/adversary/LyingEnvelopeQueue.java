@@ -18,8 +18,8 @@ final class LyingEnvelopeQueue extends ForwardingEnvelopeQueue {
     }
 
     @Override
-    public List<Envelope> takeEnvelopes() {
-        List<Envelope> envelopes = super.takeEnvelopes();
+    public List<Envelope> takeEnvelopes(long roundCount) {
+        List<Envelope> envelopes = super.takeEnvelopes(roundCount);
         if (!envelopes.isEmpty()) {
             super.completeEnvelopes(envelopes, Collections.nCopies(envelopes.size(), EnvelopeOutcome.UNKNOWN));
         }

@@ -146,12 +146,12 @@ public final class SubmissionQueue implements EnvelopeQueue {
     }
 
     @Override
-    public synchronized List<Envelope> takeEnvelopes() {
+    public synchronized List<Envelope> takeEnvelopes(long roundCount) {
         List<Submission> submissions = new ArrayList<>();
         List<Envelope> envelopes = new ArrayList<>();
         UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
         long nowMillis = clock.getMonotonicMillis();
-        unitBudget.startRound(nowMillis);
+        unitBudget.startUnit(roundCount, nowMillis);
         shares.startUnit();
         while (!queued.isEmpty() && unit.computeFillFraction() < unitBudget.getFraction()) {
             Submission next = queued.element();

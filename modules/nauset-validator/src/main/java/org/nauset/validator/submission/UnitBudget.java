@@ -28,6 +28,11 @@ final class UnitBudget {
     /** With less, a queue could be empty at the next unit although its gateways have a backlog. */
     private static final double MIN_QUEUE_UNIT_COUNT = 1.5;
 
+    /** With these, the first unit after a restart or a catch-up shortens the queue by less than half. */
+    private static final long MAX_SAMPLED_ROUND_COUNT = 8;
+
+    private static final double AVERAGED_UNIT_COUNT = 8;
+
     /** A unit with envelopes, and the budget at its creation. */
     record Sample(long unitIndex, long createdMillis, double halvingCount) {}
 
@@ -38,6 +43,10 @@ final class UnitBudget {
     private final RoundController rounds = new RoundController();
     private long unitCount;
     private long roundStartMillis;
+
+    /** Per own unit. */
+    private double meanRoundCount = 1;
+
     private double halvingCount;
     /** Of a full unit. */
     private double fraction = 1;
@@ -56,13 +65,21 @@ final class UnitBudget {
 
     /** How many units of the current budget may be queued. A reduced budget shows overload, so the queue is shorter. */
     double computeQueueUnitCount() {
-        return Math.max(MIN_QUEUE_UNIT_COUNT, MAX_WAIT_MILLIS * fraction * fraction / rounds.getMeanRoundMillis());
+        return Math.max(
+                MIN_QUEUE_UNIT_COUNT,
+                MAX_WAIT_MILLIS * fraction * fraction / (rounds.getMeanRoundMillis() * meanRoundCount));
     }
 
-    /** Call before each own unit. */
-    void startRound(long nowMillis) {
+    /**
+     * Call before each own unit. A validator that skips rounds is slow for a reason of its own, which smaller units would
+     * not remove, so the controller sees the duration of one round.
+     *
+     * @param roundCount the rounds since the previous own unit
+     */
+    void startUnit(long roundCount, long nowMillis) {
+        meanRoundCount += (Math.min(roundCount, MAX_SAMPLED_ROUND_COUNT) - meanRoundCount) / AVERAGED_UNIT_COUNT;
         // Without an open unit, the time since the previous one may be the idle round interval.
-        rounds.recordRound(openSamples.isEmpty() ? 0 : nowMillis - roundStartMillis);
+        rounds.recordRound(openSamples.isEmpty() ? 0 : (nowMillis - roundStartMillis) / roundCount);
         roundStartMillis = nowMillis;
         updateFraction();
     }

@@ -58,7 +58,7 @@ final class SubmitCallTest {
         assertThat(results.subList(5, 7))
                 .extracting(EnvelopeResult::getDisposition)
                 .containsOnly(EnvelopeResult.Disposition.ACCEPTED);
-        assertThat(fixture.queue.takeEnvelopes())
+        assertThat(fixture.queue.takeEnvelopes(1))
                 .extracting(Envelope::getFirstSequence)
                 .containsExactly(4L + sequenceWindow);
         assertThat(fixture.ledger.signatureCheckCount).hasValue(2);
@@ -137,9 +137,9 @@ final class SubmitCallTest {
                             .hasError())
                     .isFalse();
         }
-        fixture.queue.takeEnvelopes();
+        fixture.queue.takeEnvelopes(1);
         fixture.clock.advanceTime(200);
-        fixture.queue.takeEnvelopes();
+        fixture.queue.takeEnvelopes(1);
 
         stream.getRequestStream()
                 .onNext(SubmitRequest.newBuilder()
@@ -157,7 +157,7 @@ final class SubmitCallTest {
         Bytes envelope = gateway.signInstruction(0, 10).getEncoded();
         assertThat(submitEnvelope(openStream(gateway), envelope).getDisposition())
                 .isEqualTo(EnvelopeResult.Disposition.ACCEPTED);
-        assertThat(fixture.queue.takeEnvelopes())
+        assertThat(fixture.queue.takeEnvelopes(1))
                 .extracting(Envelope::getEncoded)
                 .containsExactly(envelope);
     }
@@ -172,7 +172,7 @@ final class SubmitCallTest {
                     gateway.signInstruction(2, 10).getEncoded());
         }
         fixture.appendBlock(1, gateway);
-        List<Envelope> envelopes = fixture.queue.takeEnvelopes();
+        List<Envelope> envelopes = fixture.queue.takeEnvelopes(1);
         assertThat(envelopes).hasSize(2);
         fixture.queue.completeEnvelopes(envelopes, List.of(EnvelopeOutcome.FINAL, EnvelopeOutcome.OUT_OF_ORDER));
         for (var stream : streams) {

@@ -55,7 +55,8 @@ final class ClusterModel {
         long startMillis = clock.getMonotonicMillis();
         submitArrivals(flows, stallMillis);
         while (clock.getMonotonicMillis() - startMillis < 1000L * durationSeconds) {
-            unitsByRound.add(queues.stream().map(SubmissionQueue::takeEnvelopes).toList());
+            unitsByRound.add(
+                    queues.stream().map(queue -> queue.takeEnvelopes(1)).toList());
             long envelopeCount =
                     unitsByRound.getLast().stream().mapToInt(List::size).sum();
             long networkMillis = Math.round(networkRoundMillis * random.nextDouble(0.7, 1.3));

@@ -31,7 +31,7 @@ final class SubmissionQueueTest {
     void wakesUpOnlyWhenItBecomesNonEmpty() {
         submitEnvelopes(0, 3);
         assertThat(wakeUpCount).hasValue(1);
-        assertThat(queue.takeEnvelopes()).hasSize(3);
+        assertThat(queue.takeEnvelopes(1)).hasSize(3);
         assertThat(queue.isEmpty()).isTrue();
         submitEnvelopes(0, 1);
         assertThat(wakeUpCount).hasValue(2);
@@ -46,7 +46,7 @@ final class SubmissionQueueTest {
         OutcomeListener second = (_, outcome) -> notifications.add("second " + outcome);
         assertThat(queue.submitEnvelope(envelope, 0, _ -> true, first)).isEqualTo(AdmissionResult.ACCEPTED);
         assertThat(queue.submitEnvelope(copy, 0, _ -> false, first)).isEqualTo(AdmissionResult.DUPLICATE);
-        List<Envelope> taken = queue.takeEnvelopes();
+        List<Envelope> taken = queue.takeEnvelopes(1);
         assertThat(queue.submitEnvelope(copy, 0, _ -> false, second)).isEqualTo(AdmissionResult.DUPLICATE);
         clock.advanceTime(400);
         queue.completeEnvelopes(taken, List.of(EnvelopeOutcome.OUT_OF_ORDER));
@@ -78,7 +78,7 @@ final class SubmissionQueueTest {
     void reservesTheUnitsForTheOwnMember() {
         submitEnvelopes(0, Integer.MAX_VALUE);
         assertThat(submitEnvelopes(OWN_INDEX, Integer.MAX_VALUE)).isGreaterThan(UNIT_ENVELOPES * 19);
-        assertThat(queue.takeEnvelopes())
+        assertThat(queue.takeEnvelopes(1))
                 .filteredOn(envelope -> TestEnvelopes.getMemberIndex(envelope) == OWN_INDEX)
                 .hasSizeGreaterThan(UNIT_ENVELOPES * 95 / 100);
     }
@@ -98,9 +98,9 @@ final class SubmissionQueueTest {
     @Test
     void includesLightMemberInNextUnitDespiteBacklog() {
         submitEnvelopes(0, 3 * UNIT_ENVELOPES);
-        queue.takeEnvelopes();
+        queue.takeEnvelopes(1);
         submitEnvelopes(1, UNIT_ENVELOPES / 2);
-        assertThat(queue.takeEnvelopes())
+        assertThat(queue.takeEnvelopes(1))
                 .hasSize(UNIT_ENVELOPES)
                 .filteredOn(envelope -> TestEnvelopes.getMemberIndex(envelope) == 1)
                 .hasSize(UNIT_ENVELOPES / 2);
@@ -109,10 +109,10 @@ final class SubmissionQueueTest {
     @Test
     void keepsArrivalOrderWhenUnitsAreRequeued() {
         int envelopeCount = submitEnvelopes(0, 2 * UNIT_ENVELOPES + 5);
-        List.of(queue.takeEnvelopes(), queue.takeEnvelopes()).forEach(queue::requeueEnvelopes);
+        List.of(queue.takeEnvelopes(1), queue.takeEnvelopes(1)).forEach(queue::requeueEnvelopes);
         List<Long> sequences = new ArrayList<>();
         while (!queue.isEmpty()) {
-            queue.takeEnvelopes().forEach(envelope -> sequences.add(envelope.getFirstSequence()));
+            queue.takeEnvelopes(1).forEach(envelope -> sequences.add(envelope.getFirstSequence()));
         }
         assertThat(sequences).hasSize(envelopeCount).isSorted();
     }
@@ -129,7 +129,7 @@ final class SubmissionQueueTest {
         }
         int takenCount = 0;
         while (!queue.isEmpty()) {
-            takenCount += UnitPayload.parseEnvelopes(UnitPayload.encode(queue.takeEnvelopes()), GENESIS.parameters())
+            takenCount += UnitPayload.parseEnvelopes(UnitPayload.encode(queue.takeEnvelopes(1)), GENESIS.parameters())
                     .size();
         }
         assertThat(takenCount).isEqualTo(acceptedCount).isGreaterThan(300);

@@ -22,8 +22,8 @@ public final class CheckedEnvelopeQueue extends ForwardingEnvelopeQueue {
     }
 
     @Override
-    public List<Envelope> takeEnvelopes() {
-        List<Envelope> envelopes = super.takeEnvelopes();
+    public List<Envelope> takeEnvelopes(long roundCount) {
+        List<Envelope> envelopes = super.takeEnvelopes(roundCount);
         if (!envelopes.isEmpty()) {
             takenLists.addLast(envelopes);
         }

@@ -42,6 +42,7 @@ public final class CommandRunner {
                 || failure instanceof CompletionException
                 || failure instanceof CommandLine.ExecutionException
                 || failure instanceof UncheckedIOException
+                || failure instanceof NoClassDefFoundError
                 || failure.getMessage() == null;
         if (isWrapper && cause != null) {
             return describeFailure(cause);

@@ -233,7 +233,12 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         return catalog.getUsedBytes();
     }
 
-    /** The free space as measured after the latest block. Thread-safe, without disk access. */
+    /** Measures the free space in the background. */
+    public void refreshFreeDiskBytes() {
+        tasks.submitBackground(() -> freeDiskBytes = files.getDisk().getFreeBytes());
+    }
+
+    /** The free space at the latest measurement. Thread-safe, without disk access. */
     public long getFreeDiskBytes() {
         return freeDiskBytes;
     }
@@ -302,7 +307,6 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         segmentEntryCount += block.entries().size();
         segmentBlockCount++;
         archive.addBlock(block, BlockRow.create(block.getHeader(), location, sources));
-        tasks.submitBackground(() -> freeDiskBytes = files.getDisk().getFreeBytes());
     }
 
     private void appendState(LogState newState) {

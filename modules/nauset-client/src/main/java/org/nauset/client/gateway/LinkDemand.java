@@ -20,13 +20,18 @@ final class LinkDemand {
     /** Links that relieved a backlog stay this long, because closing them would renew it. */
     private static final long BACKLOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** An overloaded member would otherwise crowd onto each validator as soon as its last report is forgotten. */
+    private static final long OVERLOAD_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final RateEstimator envelopeRate;
     private long backlogNanos;
+    private long overloadEndNanos;
     private boolean hasNewBacklog;
 
     LinkDemand(long nowNanos) {
         envelopeRate = new RateEstimator(1, nowNanos);
         backlogNanos = nowNanos - BACKLOG_HOLD_NANOS;
+        overloadEndNanos = nowNanos;
     }
 
     void recordNewEnvelopes(int count, long nowNanos) {
@@ -36,6 +41,15 @@ final class LinkDemand {
     void recordBacklog(long nowNanos) {
         backlogNanos = nowNanos;
         hasNewBacklog = true;
+    }
+
+    /** The member has a backlog at every validator, so it exceeds its share and further links only lengthen its queues. */
+    void recordOverload(long nowNanos) {
+        overloadEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;
+    }
+
+    boolean isOverloaded(long nowNanos) {
+        return overloadEndNanos - nowNanos > 0;
     }
 
     /** Returns true if resending the link's envelopes through one validator would cause a backlog there. */

@@ -290,11 +290,13 @@ final class LinkSet {
             addCandidates(selector.listAvailable(nowNanos), neededCount - active.size());
         } else if (demand.takeBacklogReport()) {
             List<Integer> alternatives = selector.listWithoutBacklog(nowNanos);
-            // If the member has a backlog everywhere, it exceeds its share, and further links only lengthen its queues.
-            if (alternatives.isEmpty() && active.size() > neededCount) {
-                retireLastLink();
-            } else {
+            if (alternatives.isEmpty()) {
+                demand.recordOverload(nowNanos);
+            }
+            if (!demand.isOverloaded(nowNanos)) {
                 addCandidates(alternatives, LinkDemand.computeReliefCount(active.size(), openEnvelopeCount));
+            } else if (alternatives.isEmpty() && active.size() > neededCount) {
+                retireLastLink();
             }
         } else if (!isCongested && demand.hasSurplus(active.size(), nowNanos)) {
             retireLastLink();

@@ -88,8 +88,11 @@ public final class Ed25519Keys {
             Throwable loadingError = AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError();
             if (loadingError != null) {
                 throw new IllegalStateException(
-                        "cannot load the native Ed25519 library on os.name=%s os.arch=%s"
-                                .formatted(System.getProperty("os.name"), System.getProperty("os.arch")),
+                        "cannot load the native Ed25519 library on os.name=%s os.arch=%s: %s"
+                                .formatted(
+                                        System.getProperty("os.name"),
+                                        System.getProperty("os.arch"),
+                                        loadingError.getMessage()),
                         loadingError);
             }
             // Without its own key factory, ACCP converts the key on every call. The constructor reads the property,

@@ -33,8 +33,10 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
             "the member's share of this validator is used up",
             SubmissionQueue.RETRY_DELAY_MILLIS);
 
-    /** Each report costs a packet. */
-    private static final long BACKLOG_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** Each report costs a packet, and under overload it changes nothing, so the interval doubles while a backlog lasts. */
+    private static final long MIN_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long MAX_REPORT_INTERVAL_NANOS = 16 * MIN_REPORT_INTERVAL_NANOS;
 
     private record SkippedEnvelope(Envelope envelope, EnvelopeOutcome outcome) {}
 
@@ -47,7 +49,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     private final List<SkippedEnvelope> skippedEnvelopes = new ArrayList<>();
 
     private boolean isAwaitingRequest;
-    private long nextBacklogReportNanos = System.nanoTime();
+    private long nextReportNanos = System.nanoTime();
+    private long reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
 
     SubmitCall(
             ApiContext context,
@@ -126,11 +129,16 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     }
 
     private boolean tryStartBacklogReport() {
-        if (!context.submissionQueue().isBacklogged(session.caller().memberIndex())
-                || System.nanoTime() - nextBacklogReportNanos < 0) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextReportNanos < 0) {
             return false;
         }
-        nextBacklogReportNanos = System.nanoTime() + BACKLOG_REPORT_INTERVAL_NANOS;
+        if (!context.submissionQueue().isBacklogged(session.caller().memberIndex())) {
+            reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
+            return false;
+        }
+        nextReportNanos = nowNanos + reportIntervalNanos;
+        reportIntervalNanos = Math.min(MAX_REPORT_INTERVAL_NANOS, 2 * reportIntervalNanos);
         return true;
     }
 

@@ -58,6 +58,7 @@ final class StatusPublisher {
         publishedNanos = nowNanos;
         if (previous == null || nowNanos - sampledNanos >= SAMPLE_INTERVAL_NANOS) {
             sampledNanos = nowNanos;
+            store.refreshFreeDiskBytes();
             List<Integer> connectedPeers = IntStream.range(0, config.genesis().getValidatorCount())
                     .filter(transport::isConnected)
                     .boxed()

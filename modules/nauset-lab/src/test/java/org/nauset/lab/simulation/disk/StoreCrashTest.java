@@ -133,6 +133,7 @@ class StoreCrashTest {
         for (long height = 1; height <= 100; height++) {
             long appendedHeight = height;
             appendRound(fixture, height);
+            fixture.getStore().refreshFreeDiskBytes();
             fixture.getStore().requestSync(() -> acknowledgedHeight.set(appendedHeight));
             fixture.getExecutors().runAllTasks();
         }

@@ -12,6 +12,11 @@ import org.nauset.protocol.encoding.ByteWriter;
  * Consecutive blocks from the requested one; the last may be incomplete. Empty if the sender lacks the first.
  */
 public record BlockReply(long requestId, List<Part> parts) implements PeerMessage {
+    /** Above the size of a checkpoint with a part's counts, and of one batch unit of the largest cluster. */
+    private static final int PART_OVERHEAD_BYTES = 512;
+
+    private static final int MAX_BATCH_UNIT_BYTES = 96;
+
     /** @param batch empty unless firstEntryIndex is 0 */
     public record Part(Checkpoint checkpoint, List<BatchUnit> batch, int firstEntryIndex, List<Entry> entries) {
         static Part read(ByteReader reader) {
@@ -41,6 +46,18 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
     @Override
     public Type getType() {
         return Type.BLOCK_REPLY;
+    }
+
+    /** An upper bound, so that the buffer never doubles. */
+    @Override
+    public int estimateEncodedBytes() {
+        int sizeBytes = PART_OVERHEAD_BYTES;
+        for (Part part : parts) {
+            sizeBytes += PART_OVERHEAD_BYTES
+                    + MAX_BATCH_UNIT_BYTES * part.batch().size()
+                    + part.entries().stream().mapToInt(Entry::getEncodedBytes).sum();
+        }
+        return sizeBytes;
     }
 
     @Override

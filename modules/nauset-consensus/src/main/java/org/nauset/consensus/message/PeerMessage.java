@@ -70,9 +70,15 @@ public sealed interface PeerMessage
 
     void writeBody(ByteWriter writer);
 
+    /** The initial size of the encoding buffer. */
+    default int estimateEncodedBytes() {
+        return 256;
+    }
+
     @SuppressWarnings("EnumOrdinal")
     default Bytes encode() {
-        ByteWriter writer = new ByteWriter().writeUnsignedByte(getType().ordinal());
+        ByteWriter writer = new ByteWriter(estimateEncodedBytes())
+                .writeUnsignedByte(getType().ordinal());
         writeBody(writer);
         return writer.toBytes();
     }

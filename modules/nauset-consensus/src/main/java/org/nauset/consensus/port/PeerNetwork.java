@@ -1,6 +1,7 @@
 package org.nauset.consensus.port;
 
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.protocol.encoding.Bytes;
 
 /**
  * Authenticated links to the other validators, called on the consensus thread. Each lane of a link keeps its order.
@@ -9,6 +10,15 @@ import org.nauset.consensus.message.PeerMessage;
  */
 public interface PeerNetwork {
     void send(int peerIndex, PeerMessage message);
+
+    /**
+     * Like send, for a large message that a worker has encoded.
+     *
+     * @param encoded message.encode()
+     */
+    default void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
+        send(peerIndex, message);
+    }
 
     /** Sends to every other validator. */
     void broadcast(PeerMessage message);

@@ -41,7 +41,12 @@ public final class SyncServer {
     private final Map<Integer, Supplier<Reply>> waitingRequests = new LinkedHashMap<>();
     private int openTaskCount;
 
-    private record Reply(PeerMessage message, long costBytes) {}
+    /** Encoding megabytes would stall the consensus thread, so the worker does it (journal/flooding.md). */
+    private record Reply(PeerMessage message, Bytes encoded, long costBytes) {
+        Reply(PeerMessage message, long costBytes) {
+            this(message, message.encode(), costBytes);
+        }
+    }
 
     public SyncServer(int validatorCount, CorePorts ports) {
         this.ports = ports;
@@ -73,7 +78,7 @@ public final class SyncServer {
                                 reply -> {
                                     openTaskCount--;
                                     budget.addDebt(peer, reply.costBytes());
-                                    ports.network().send(peer, reply.message());
+                                    ports.network().sendEncoded(peer, reply.message(), reply.encoded());
                                 });
             }
         }

@@ -81,14 +81,19 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
     @Override
     public void send(int peerIndex, PeerMessage message) {
+        sendEncoded(peerIndex, message, message.encode());
+    }
+
+    @Override
+    public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
         Lane lane = Lane.getForMessage(message);
-        enqueueFrame(getLink(peerIndex, lane), message.getType(), encodeFrame(lane, message));
+        enqueueFrame(getLink(peerIndex, lane), message.getType(), createFrame(lane, encoded));
     }
 
     @Override
     public void broadcast(PeerMessage message) {
         Lane lane = Lane.getForMessage(message);
-        SendBudget.SharedFrame frame = encodeFrame(lane, message);
+        SendBudget.SharedFrame frame = createFrame(lane, message.encode());
         for (PeerLink link : getLinks(lane).values()) {
             enqueueFrame(link, message.getType(), frame);
         }
@@ -185,8 +190,8 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         links.put(lane, laneLinks);
     }
 
-    private SendBudget.SharedFrame encodeFrame(Lane lane, PeerMessage message) {
-        return Objects.requireNonNull(laneResources.get(lane)).sendBudget().createFrame(message.encode());
+    private SendBudget.SharedFrame createFrame(Lane lane, Bytes encoded) {
+        return Objects.requireNonNull(laneResources.get(lane)).sendBudget().createFrame(encoded);
     }
 
     private void enqueueFrame(PeerLink link, PeerMessage.Type type, SendBudget.SharedFrame frame) {

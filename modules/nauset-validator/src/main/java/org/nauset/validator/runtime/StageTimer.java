@@ -10,6 +10,7 @@ import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.validator.monitoring.LatencyHistograms;
 
@@ -71,6 +72,11 @@ final class StageTimer implements PeerNetwork {
     @Override
     public void send(int peerIndex, PeerMessage message) {
         network.send(peerIndex, message);
+    }
+
+    @Override
+    public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
+        network.sendEncoded(peerIndex, message, encoded);
     }
 
     @Override

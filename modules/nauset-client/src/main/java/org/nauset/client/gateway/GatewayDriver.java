@@ -342,8 +342,10 @@ final class GatewayDriver implements ValidatorLink.Listener {
         }
         ValidatorLink source = links.getSource();
         ValidatorLink failed = links.findFaultyLink(nowNanos);
-        // The survey has checked every validator for lag, so the replacement of a lagging one needs no race.
-        boolean isLate = failed == null || !failed.getHealth().isLagging(nowNanos);
+        // The survey has checked every validator for lag and forks, so such a one's replacement needs no race.
+        boolean isLate = failed == null
+                || !(failed.getHealth().isLagging(nowNanos)
+                        || failed.getHealth().isMuted());
         timer.reportDelay(nowNanos);
         context.getProgress().recordWait(outbox.getOldestAgeNanos(nowNanos), nowNanos);
         if (failed == null && source != null) {

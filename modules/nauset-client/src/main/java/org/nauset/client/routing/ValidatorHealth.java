@@ -55,6 +55,10 @@ public final class ValidatorHealth {
         return isMuted || faulty.isActive(nowNanos);
     }
 
+    public boolean isMuted() {
+        return isMuted;
+    }
+
     /** More than faultBound reporters include an honest one, which holds a fork proof. Returns true when they first do. */
     public synchronized boolean recordMuteReport(int reporterIndex, int faultBound) {
         boolean wasMuted = isMuted;

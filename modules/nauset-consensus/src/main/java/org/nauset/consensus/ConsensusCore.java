@@ -380,6 +380,7 @@ public final class ConsensusCore {
             beacon.pruneDecided(chain.getDecidedHeight());
             verification.pruneCertified();
             certificates.pruneCertificates();
+            alertSender.pruneAlerts();
             ownEnvelopes.requeueBelow(floor);
             requestPendingRetry();
         }

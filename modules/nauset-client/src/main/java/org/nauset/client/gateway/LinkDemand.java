@@ -43,7 +43,7 @@ final class LinkDemand {
         hasNewBacklog = true;
     }
 
-    /** The member has a backlog at every validator, so it exceeds its share and further links only lengthen its queues. */
+    /** Only validators that may be lying report no backlog, so the member exceeds its share, and links cannot help it. */
     void recordOverload(long nowNanos) {
         overloadEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;
     }

@@ -238,7 +238,7 @@ final class LinkSet {
     }
 
     /**
-     * Adjusts the number of active links to the envelope rate, returns to the home validator and closes idle links.
+     * Adjusts the active links to the envelope rate and to backlog reports, returns to the home validator and closes idle links.
      *
      * @param isCongested whether validators keep refusing this gateway
      */
@@ -290,12 +290,13 @@ final class LinkSet {
             addCandidates(selector.listAvailable(nowNanos), neededCount - active.size());
         } else if (demand.takeBacklogReport()) {
             List<Integer> alternatives = selector.listWithoutBacklog(nowNanos);
-            if (alternatives.isEmpty()) {
+            boolean isOverloaded = selector.mayAllBeFaulty(alternatives, nowNanos);
+            if (isOverloaded) {
                 demand.recordOverload(nowNanos);
             }
             if (!demand.isOverloaded(nowNanos)) {
                 addCandidates(alternatives, LinkDemand.computeReliefCount(active.size(), openEnvelopeCount));
-            } else if (alternatives.isEmpty() && active.size() > neededCount) {
+            } else if (isOverloaded && active.size() > neededCount) {
                 retireLastLink();
             }
         } else if (!isCongested && demand.hasSurplus(active.size(), nowNanos)) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -66,6 +67,14 @@ final class ValidatorSelector {
         return listAvailable(nowNanos).stream()
                 .filter(validatorIndex -> !hasBacklogSince(validatorIndex, nowNanos - BACKLOG_MEMORY_NANOS))
                 .toList();
+    }
+
+    /** Whether these available validators and those with a penalty are at most f together, or the list is empty. */
+    boolean mayAllBeFaulty(List<Integer> validators, long nowNanos) {
+        long penalizedCount = IntStream.range(0, context.getGenesis().getValidatorCount())
+                .filter(validatorIndex -> !isAvailable(validatorIndex, nowNanos))
+                .count();
+        return validators.size() <= Math.max(0, context.getGenesis().getFaultBound() - penalizedCount);
     }
 
     /**

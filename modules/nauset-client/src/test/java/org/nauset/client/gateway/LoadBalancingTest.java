@@ -41,6 +41,21 @@ class LoadBalancingTest {
     }
 
     @Test
+    void validatorsWithoutABacklogAreTrustedOnlyIfOneMustBeHonest() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(7, 1)) {
+            ValidatorSelector selector = new ValidatorSelector(cluster.getContext(), cluster.getGatewayCredentials(0));
+            long nowNanos = System.nanoTime();
+            List.of(0, 1, 2, 3, 4).forEach(validatorIndex -> selector.recordBacklog(validatorIndex, nowNanos));
+            List<Integer> alternatives = selector.listWithoutBacklog(nowNanos);
+            assertThat(alternatives).containsExactlyInAnyOrder(5, 6);
+            assertThat(selector.mayAllBeFaulty(alternatives, nowNanos)).isTrue();
+
+            selector.avoidValidator(0, nowNanos);
+            assertThat(selector.mayAllBeFaulty(alternatives, nowNanos)).isFalse();
+        }
+    }
+
+    @Test
     void addedLinksAreSurplusOnlyAfterTheHoldTime() {
         LinkDemand demand = new LinkDemand(0);
         assertThat(demand.hasSurplus(2, 0)).isTrue();

@@ -81,7 +81,7 @@ public final class AlertSender {
         List<UnitReference> units = new ArrayList<>();
         for (int forker : listNewForkers().stream().toArray()) {
             examinedForkers.set(forker);
-            List<UnitReference> forkerUnits = listUnlistedUnits(forker);
+            List<UnitReference> forkerUnits = listUnitsWithoutAlert(forker);
             if (units.size() + forkerUnits.size() > Alert.MAX_UNIT_COUNT) {
                 sendAlert(units);
                 units.clear();
@@ -118,6 +118,20 @@ public final class AlertSender {
                                 && open.forkers().intersects(creators));
     }
 
+    /** Gives up the alerts whose units are all below the floor. */
+    public void pruneAlerts() {
+        openAlerts.entrySet().stream()
+                .filter(entry -> entry.getValue().alert().getHighestRound() < graph.getFloor())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::closeAlert);
+    }
+
+    private void closeAlert(Digest digest) {
+        openAlerts.remove(digest);
+        context.ports().store().putSafetyRecord(KEY_PREFIX + digest, Bytes.EMPTY);
+    }
+
     private BitSet listNewForkers() {
         BitSet forkers = forks.copyForkers();
         forkers.andNot(examinedForkers);
@@ -125,7 +139,7 @@ public final class AlertSender {
     }
 
     /** The units that peers may fetch from here and that neither a certificate nor an open alert lists. */
-    private List<UnitReference> listUnlistedUnits(int forker) {
+    private List<UnitReference> listUnitsWithoutAlert(int forker) {
         return LongStream.rangeClosed(graph.getFloor(), graph.getHighestRound())
                 .mapToObj(round -> graph.findFirstUnit(round, forker))
                 .filter(unit -> unit != null && !graph.isInOldBlock(unit))
@@ -156,8 +170,7 @@ public final class AlertSender {
         byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
         ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
             certificates.storeCertificate(new AlertCertificate(alert, signature));
-            openAlerts.remove(digest);
-            context.ports().store().putSafetyRecord(KEY_PREFIX + digest, Bytes.EMPTY);
+            closeAlert(digest);
         });
         openAlerts.put(digest, new OpenAlert(alert, alert.collectForkers(), collector, context.getNowMillis()));
         collector.addShare(

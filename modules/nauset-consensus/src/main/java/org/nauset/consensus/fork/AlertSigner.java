@@ -76,15 +76,16 @@ public final class AlertSigner {
     }
 
     public void handleAlert(int peer, Alert alert) {
-        if (alert.sender() != peer) {
+        BitSet forkers = alert.collectForkers();
+        if (alert.sender() != peer || !isAcceptable(alert, forkers)) {
             return;
         }
-        Choice choice = new Choice(peer, alert.computeDigest(), alert.collectForkers());
-        Digest digest = choice.alertDigest();
+        Digest digest = alert.computeDigest();
         if (!chosenAlerts.contains(digest)) {
-            if (!isAcceptable(alert, choice)) {
+            if (forkers.stream().anyMatch(forker -> choiceCounts[peer][forker] >= MAX_SIGNED_ALERTS)) {
                 return;
             }
+            Choice choice = new Choice(peer, digest, forkers);
             countChoice(choice);
             context.ports().store().putSafetyRecord(KEY_PREFIX + digest, choice.encode());
         }
@@ -98,15 +99,13 @@ public final class AlertSigner {
     }
 
     /** The round limits keep a lying sender from obtaining a long or lasting certificate. */
-    private boolean isAcceptable(Alert alert, Choice choice) {
+    private boolean isAcceptable(Alert alert, BitSet forkers) {
         long roundCount = graph.getCeiling()
                 - graph.getCertifiedHeight()
                 + context.cluster().getParameters().gcDepth();
-        return alert.getHighestRound() <= graph.getCeiling()
-                && alert.units().size() <= roundCount * choice.forkers().cardinality()
-                && choice.forkers().stream()
-                        .allMatch(forker ->
-                                forks.isMuted(forker) && choiceCounts[choice.sender()][forker] < MAX_SIGNED_ALERTS);
+        return forkers.stream().allMatch(forks::isMuted)
+                && alert.getHighestRound() <= graph.getCeiling()
+                && alert.units().size() <= roundCount * forkers.cardinality();
     }
 
     private void countChoice(Choice choice) {

@@ -53,7 +53,6 @@ public record Alert(int sender, List<UnitReference> units) implements PeerMessag
     @Override
     public void writeBody(ByteWriter writer) {
         writer.writeUnsignedShort(sender);
-
         writer.writeList(units, UnitReference::write);
     }
 }

@@ -32,7 +32,7 @@ public final class SampleMessages {
         Alert alert = new Alert(
                 random.nextInt(4),
                 LongStream.rangeClosed(1, 1 + random.nextInt(3))
-                        .mapToObj(round -> new UnitReference(2, round, samples.createDigest()))
+                        .mapToObj(round -> new UnitReference(random.nextInt(4), round, samples.createDigest()))
                         .toList());
         return switch (type) {
             case UNIT -> new UnitMessage(List.of(), samples.createUnit());

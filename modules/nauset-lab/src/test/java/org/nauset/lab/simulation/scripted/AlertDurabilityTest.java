@@ -81,8 +81,8 @@ class AlertDurabilityTest {
     @Test
     void oneAlertCoversTheForkersOfAnIntervalAndSurvivesARestartBeforeIt() {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
-            script.validatorCount = 10;
-            script.byzantineIndexes = List.of(7, 8, 9);
+            script.validatorCount = 13;
+            script.byzantineIndexes = List.of(7, 8, 9, 10);
         });
         Set<Alert> alerts = new LinkedHashSet<>();
         cluster.observeDeliveries(delivery -> {
@@ -109,8 +109,14 @@ class AlertDurabilityTest {
         // The first fork is alerted at once. The others are proven, but not yet alerted, when the process stops.
         for (int index = 0; index < forkers.size(); index++) {
             forkers.get(index).network.send(0, variants.get(index));
-            cluster.runFor(10);
+            cluster.runFor(8);
         }
+        // Signing this alert syncs the proofs. After the restart they can come only from the disk.
+        cluster.getByzantinePeer(10)
+                .network
+                .send(0, new Alert(10, List.of(variants.getFirst().unit().getReference())));
+        cluster.runFor(8);
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof ForkProofMessage);
         assertThat(cluster.getStatus(0).mutedValidators()).containsExactly(7, 8, 9);
         assertThat(alerts).hasSize(1);
         cluster.stopValidator(0);

@@ -28,8 +28,8 @@ import org.nauset.protocol.grpc.ValidatorStatus;
 final class LinkSet {
     /** With a third of the validators faulty, all three are faulty in under 4% of failovers. */
     private static final int RACE_SIZE = 3;
-    /** A link is passed over this long after a backlog report, which is longer than the interval between reports. */
-    private static final long BACKLOG_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** A link gets fewer envelopes for this long after a backlog report. */
+    private static final long BACKLOG_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A validator merges consecutive envelopes under one signature, so each link gets a run of at least this many. */
     private static final int RUN_ENVELOPE_COUNT = 40;
@@ -117,7 +117,8 @@ final class LinkSet {
         turnEnvelopeCount = 0;
         turnLink = null;
         for (ValidatorLink link : active) {
-            if (link.getWindow().hasRoom(nowNanos) && (turnLink == null || isLessLoaded(link, turnLink, nowNanos))) {
+            if (link.getWindow().hasRoom(nowNanos)
+                    && (turnLink == null || computeLoad(link, nowNanos) < computeLoad(turnLink, nowNanos))) {
                 turnLink = link;
             }
         }
@@ -276,11 +277,12 @@ final class LinkSet {
         return "source=" + source + ", active=" + active + ", racing=" + racing + ", retired=" + retired;
     }
 
-    private boolean isLessLoaded(ValidatorLink link, ValidatorLink other, long nowNanos) {
-        boolean hasBacklog = selector.hasBacklogSince(link.getValidatorIndex(), nowNanos - BACKLOG_PAUSE_NANOS);
-        return hasBacklog == selector.hasBacklogSince(other.getValidatorIndex(), nowNanos - BACKLOG_PAUSE_NANOS)
-                ? link.getWindow().getOutstandingCount() < other.getWindow().getOutstandingCount()
-                : !hasBacklog;
+    /** A report only doubles the load, because a censor reports nothing and would otherwise get every envelope. */
+    private int computeLoad(ValidatorLink link, long nowNanos) {
+        int count = link.getWindow().getOutstandingCount();
+        return selector.hasBacklogSince(link.getValidatorIndex(), nowNanos - BACKLOG_PENALTY_NANOS)
+                ? 2 * count + 1
+                : count;
     }
 
     private void adjustToDemand(int openEnvelopeCount, boolean isCongested, long nowNanos) {

@@ -63,8 +63,11 @@ final class ValidatorSelector {
         return filterAvailable(context.listValidators(credentials), nowNanos);
     }
 
+    /** A censor never has a backlog, so a validator that was faulty is left out even when its penalty has ended. */
     List<Integer> listWithoutBacklog(long nowNanos) {
         return listAvailable(nowNanos).stream()
+                .filter(validatorIndex ->
+                        !context.getDirectory().getHealth(validatorIndex).wasRecentlyFaulty(nowNanos))
                 .filter(validatorIndex -> !hasBacklogSince(validatorIndex, nowNanos - BACKLOG_MEMORY_NANOS))
                 .toList();
     }

@@ -63,7 +63,9 @@ public final class ConnectionBudget {
         return total.connectionCount.get();
     }
 
-    /** Whether a gateway may open a connection beyond its first. An overloaded member cannot use up another's share. */
+    /**
+     * Whether a gateway may open a connection beyond its first. An overloaded member cannot use up another's share. A
+     * process has at most 2 connections per gateway plus the spare ones, and 1.5 if all belong to one member. */
     public boolean hasSpareConnection(int memberIndex) {
         return total.hasRoom(SPARE_CONNECTION_COUNT) || getUsage(memberIndex).hasRoom(MEMBER_SPARE_CONNECTION_COUNT);
     }

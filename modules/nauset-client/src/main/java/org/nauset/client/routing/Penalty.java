@@ -20,11 +20,16 @@ public final class Penalty {
         if (isActive(nowNanos)) {
             return false;
         }
-        if (nowNanos - endNanos > maxNanos) {
+        if (!hasRecentFailure(nowNanos)) {
             failureCount = 0;
         }
         endNanos = nowNanos + Backoff.computeDelayNanos(initialNanos, failureCount++, maxNanos);
         return true;
+    }
+
+    /** Whether a further failure would count as a recurrence. */
+    public synchronized boolean hasRecentFailure(long nowNanos) {
+        return failureCount > 0 && nowNanos - endNanos <= maxNanos;
     }
 
     public synchronized void clearFailures(long nowNanos) {

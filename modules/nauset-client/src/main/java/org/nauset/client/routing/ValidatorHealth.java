@@ -55,6 +55,11 @@ public final class ValidatorHealth {
         return isMuted || faulty.isActive(nowNanos);
     }
 
+    /** Also true for 10 minutes after the penalty has ended. */
+    public boolean wasRecentlyFaulty(long nowNanos) {
+        return faulty.hasRecentFailure(nowNanos);
+    }
+
     public boolean isMuted() {
         return isMuted;
     }

@@ -56,6 +56,21 @@ class LoadBalancingTest {
     }
 
     @Test
+    void formerCensorIsNoAlternativeAfterItsPenalty() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            ValidatorSelector selector = new ValidatorSelector(cluster.getContext(), cluster.getGatewayCredentials(0));
+            long nowNanos = System.nanoTime();
+            cluster.getContext().getDirectory().getHealth(3).markFaulty(nowNanos);
+
+            assertThat(selector.listAvailable(nowNanos + 60 * SECOND_NANOS)).contains(3);
+            assertThat(selector.listWithoutBacklog(nowNanos + 60 * SECOND_NANOS))
+                    .containsExactlyInAnyOrder(0, 1, 2);
+            assertThat(selector.listWithoutBacklog(nowNanos + 700 * SECOND_NANOS))
+                    .contains(3);
+        }
+    }
+
+    @Test
     void addedLinksAreSurplusOnlyAfterTheHoldTime() {
         LinkDemand demand = new LinkDemand(0);
         assertThat(demand.hasSurplus(2, 0)).isTrue();

@@ -131,6 +131,44 @@ class AlertDurabilityTest {
     }
 
     @Test
+    void uncertifiedAlertIsRepeatedUnchangedAfterARestartUntilItsUnitsAreBelowTheFloor() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(5, 6);
+            script.gcDepth = 10;
+        });
+        List<Alert> alerts = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.sender() == 0 && delivery.message() instanceof Alert alert) {
+                alerts.add(alert);
+            }
+        });
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof AlertShare);
+        long round = cluster.pauseRounds();
+        for (ByzantinePeer forker : List.of(cluster.getByzantinePeer(5), cluster.getByzantinePeer(6))) {
+            forker.network.send(0, forker.signUnit(round, Bytes.EMPTY));
+            forker.network.send(0, forker.signUnit(round, Bytes.EMPTY));
+            cluster.runFor(100);
+        }
+        // Without their records, the restart would merge these two.
+        Set<Alert> originals = Set.copyOf(alerts);
+        assertThat(originals).hasSize(2);
+
+        cluster.stopValidator(0);
+        alerts.clear();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+        assertThat(Set.copyOf(alerts)).isEqualTo(originals);
+
+        cluster.resumeRounds();
+        cluster.waitForHeight(round + 30);
+        cluster.runFor(100);
+        alerts.clear();
+        cluster.runFor(2000);
+        assertThat(alerts).isEmpty();
+    }
+
+    @Test
     void unitWithAForgedCertificateIsNotAdmitted() {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.validatorCount = 7;

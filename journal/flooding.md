@@ -65,3 +65,25 @@ The envelope limit stayed, because halving it made the overload model refuse the
 | 21 killed on `global` | 3,283 refused and 1,585 ms settled, against a target of 1,400. Rounds are longer there, so the smaller limit is the likely cause; 16 MiB was not run. |
 
 Not tried: a fetch delay that grows with the time that replies take, and a unit limit that depends on the round's duration.
+
+## The onset
+
+A profile of an honest validator in the first 3 s of mixed lies, with 13 validators, showed three quarters of the consensus thread's
+time in encoding block replies. The buffer doubled up to 4 MiB, and G1 put each large array on untouched pages. Replies are now
+encoded on the worker, in a buffer of their size, and 8 MiB regions make them ordinary objects.
+
+| Version, one run each on a machine with slow page faults | p99 of 8 s (ms) |
+|---|---|
+| Before | 3,363 |
+| Encoded on the worker | 2,133 |
+| And 8 MiB regions | 1,683 |
+
+**Alternating runs on a quiet machine did not confirm a gain.** The p99 in ms, `0f3311a` against `3c90f9c`:
+
+| Scenario | Before | After |
+|---|---|---|
+| `scaled/flood.json` | 2,933, 1,273, 1,253 | 1,030, 1,291, 1,481 |
+| `scaled/mixed-lies.json` | 974, 1,074, 1,016 | 1,013, 1,002, 973 |
+
+The one slow run was that machine's first flood. The guess is that only the first use of a page is slow, as on a new host. The change
+stays because it takes work off the consensus thread. What remains at the onset is signature verification.

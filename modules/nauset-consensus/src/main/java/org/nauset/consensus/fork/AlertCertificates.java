@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
@@ -68,10 +69,10 @@ public final class AlertCertificates {
         }
         context.ports()
                 .tasks()
-                .runTask(TaskRunner.Priority.VERIFICATION, () -> verifySignature(certificate), isValid -> {
+                .runTask(TaskRunner.Priority.VERIFICATION, () -> verifyCertificate(certificate), alertDigest -> {
                     unverified.remove(certificate);
-                    if (isValid) {
-                        storeCertificate(certificate);
+                    if (alertDigest.isPresent()) {
+                        storeCertificate(alertDigest.get(), certificate);
                     } else {
                         forgingPeers.set(peer);
                     }
@@ -109,10 +110,9 @@ public final class AlertCertificates {
         });
     }
 
-    void storeCertificate(AlertCertificate certificate) {
-        Digest digest = certificate.alert().computeDigest();
-        context.ports().store().putSafetyRecord(KEY_PREFIX + digest, certificate.encode());
-        indexCertificate(digest, certificate);
+    void storeCertificate(Digest alertDigest, AlertCertificate certificate) {
+        context.ports().store().putSafetyRecord(KEY_PREFIX + alertDigest, certificate.encode());
+        indexCertificate(alertDigest, certificate);
     }
 
     private void indexCertificate(Digest alertDigest, AlertCertificate certificate) {
@@ -120,11 +120,14 @@ public final class AlertCertificates {
         certificate.alert().units().forEach(unit -> certificatesByUnit.putIfAbsent(unit, certificate));
     }
 
-    private boolean verifySignature(AlertCertificate certificate) {
+    /** Runs on a worker. Returns the digest of the alert, or empty if the signature is invalid. */
+    private Optional<Digest> verifyCertificate(AlertCertificate certificate) {
         ClusterContext cluster = context.cluster();
-        byte[] message = Alert.createSignedMessage(
-                cluster.getSigningContext(), certificate.alert().computeDigest());
+        Digest alertDigest = certificate.alert().computeDigest();
+        byte[] message = Alert.createSignedMessage(cluster.getSigningContext(), alertDigest);
         return cluster.getCheckpointKey()
-                .verify(message, certificate.signature().toByteArray());
+                        .verify(message, certificate.signature().toByteArray())
+                ? Optional.of(alertDigest)
+                : Optional.empty();
     }
 }

@@ -64,7 +64,8 @@ public final class AlertSender {
     public void loadRecords(Map<String, Bytes> safetyRecords) {
         safetyRecords.forEach((key, value) -> {
             if (key.startsWith(KEY_PREFIX) && !value.isEmpty()) {
-                collectShares((Alert) PeerMessage.decode(value));
+                Alert alert = (Alert) PeerMessage.decode(value);
+                collectShares(alert, alert.computeDigest(), alert.collectForkers());
             }
         });
     }
@@ -155,24 +156,25 @@ public final class AlertSender {
             return;
         }
         Alert alert = new Alert(context.getOwnIndex(), units.stream().sorted().toList());
-        context.ports().store().putSafetyRecord(KEY_PREFIX + alert.computeDigest(), alert.encode());
-        unsyncedForkers.or(alert.collectForkers());
+        Digest digest = alert.computeDigest();
+        BitSet forkers = alert.collectForkers();
+        context.ports().store().putSafetyRecord(KEY_PREFIX + digest, alert.encode());
+        unsyncedForkers.or(forkers);
         // Peers sign few alerts per forker. A restart without this record would produce another.
         context.ports().store().requestSync(() -> {
-            unsyncedForkers.andNot(alert.collectForkers());
+            unsyncedForkers.andNot(forkers);
             context.ports().network().broadcast(alert);
-            collectShares(alert);
+            collectShares(alert, digest, forkers);
         });
     }
 
-    private void collectShares(Alert alert) {
-        Digest digest = alert.computeDigest();
+    private void collectShares(Alert alert, Digest digest, BitSet forkers) {
         byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
         ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
-            certificates.storeCertificate(new AlertCertificate(alert, signature));
+            certificates.storeCertificate(digest, new AlertCertificate(alert, signature));
             closeAlert(digest);
         });
-        openAlerts.put(digest, new OpenAlert(alert, alert.collectForkers(), collector, context.getNowMillis()));
+        openAlerts.put(digest, new OpenAlert(alert, forkers, collector, context.getNowMillis()));
         collector.addShare(
                 context.getOwnIndex(),
                 Bytes.wrap(context.keys().checkpointShareKey().sign(message)));

@@ -51,13 +51,17 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
     /** An upper bound, so that the buffer never doubles. */
     @Override
     public int estimateEncodedBytes() {
-        int sizeBytes = PART_OVERHEAD_BYTES;
-        for (Part part : parts) {
-            sizeBytes += PART_OVERHEAD_BYTES
-                    + MAX_BATCH_UNIT_BYTES * part.batch().size()
-                    + part.entries().stream().mapToInt(Entry::getEncodedBytes).sum();
-        }
-        return sizeBytes;
+        return Math.toIntExact(PART_OVERHEAD_BYTES
+                + parts.stream()
+                        .mapToLong(part -> estimatePartBytes(part.batch(), part.entries()))
+                        .sum());
+    }
+
+    /** An upper bound on the encoded size of a part, or of a whole block. */
+    public static long estimatePartBytes(List<BatchUnit> batch, List<Entry> entries) {
+        return PART_OVERHEAD_BYTES
+                + (long) MAX_BATCH_UNIT_BYTES * batch.size()
+                + entries.stream().mapToLong(Entry::getEncodedBytes).sum();
     }
 
     @Override

@@ -72,7 +72,7 @@ public sealed interface PeerMessage
 
     /** The initial size of the encoding buffer. */
     default int estimateEncodedBytes() {
-        return 256;
+        return ByteWriter.DEFAULT_CAPACITY_BYTES;
     }
 
     @SuppressWarnings("EnumOrdinal")

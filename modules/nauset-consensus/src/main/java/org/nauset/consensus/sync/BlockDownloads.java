@@ -200,7 +200,8 @@ final class BlockDownloads {
         downloadsByPeer.remove(peer);
         sources.finishDownload(peer, !blocks.isEmpty());
         for (CertifiedBlock block : blocks) {
-            recentBlockBytes = (3 * recentBlockBytes + SyncServer.estimateBlockBytes(block)) / 4;
+            recentBlockBytes =
+                    (3 * recentBlockBytes + BlockReply.estimatePartBytes(block.batch(), block.entries())) / 4;
             blockConsumer.accept(block);
         }
     }

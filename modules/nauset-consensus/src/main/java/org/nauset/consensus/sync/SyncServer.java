@@ -15,7 +15,6 @@ import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.TaskRunner;
-import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
@@ -31,9 +30,6 @@ public final class SyncServer {
     private static final long BURST_BYTES = PeerMessage.SYNC_REPLY_BYTES;
 
     private static final long POLL_INTERVAL_MILLIS = 20;
-
-    private static final int BATCH_UNIT_BYTES = 64;
-    private static final int ENTRY_OVERHEAD_BYTES = 55;
 
     private final CorePorts ports;
     private final BlockArchive archive;
@@ -94,14 +90,6 @@ public final class SyncServer {
         return DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, Synchronizer.MAX_DOWNLOADS);
     }
 
-    static long estimateBlockBytes(CertifiedBlock block) {
-        BlockHeader header = block.getHeader();
-        return BlockHeader.SIZE_BYTES
-                + (long) BATCH_UNIT_BYTES * block.batch().size()
-                + (long) ENTRY_OVERHEAD_BYTES * header.entryCount()
-                + header.payloadBytes();
-    }
-
     /** Whole blocks up to the reply size. Only the first is split, if it alone exceeds that size. */
     private Reply readBlocks(BlockRequest request) {
         List<BlockReply.Part> parts = new ArrayList<>();
@@ -121,7 +109,8 @@ public final class SyncServer {
                 parts.add(part);
             }
             // Charging each part for the whole block would delay the next part beyond the requester's timeout.
-            replyBytes += Math.min(estimateBlockBytes(block), PeerMessage.SYNC_REPLY_BYTES);
+            replyBytes += Math.min(
+                    BlockReply.estimatePartBytes(block.batch(), block.entries()), PeerMessage.SYNC_REPLY_BYTES);
         }
         return new Reply(new BlockReply(request.requestId(), parts), replyBytes);
     }

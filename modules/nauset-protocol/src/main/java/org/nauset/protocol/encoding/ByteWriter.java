@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the canonical encoding that {@link ByteReader} reads. */
 public final class ByteWriter {
+    public static final int DEFAULT_CAPACITY_BYTES = 256;
+
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -19,7 +21,7 @@ public final class ByteWriter {
     private int length;
 
     public ByteWriter() {
-        this(256);
+        this(DEFAULT_CAPACITY_BYTES);
     }
 
     public ByteWriter(int expectedBytes) {

@@ -8,37 +8,34 @@ import java.util.function.IntPredicate;
  * and can use other validators. Only {@link #isBacklogged} is thread-safe. See journal/load-balancing.md.
  */
 final class BacklogDetector {
-    /** The backlog of a short stall drains within this time and this many units. */
+    /** The backlog of a short stall drains within this time. One unit alone never makes a backlog. */
     private static final long MIN_DURATION_MILLIS = 200;
 
-    private static final int MIN_UNIT_COUNT = 2;
+    /** The members that had envelopes queued after the latest unit. */
+    private final BitSet waitingMembers = new BitSet();
 
-    /** By member, the consecutive units that left some of its envelopes queued, and the time of the first. */
-    private final int[] unitCounts;
-
+    /** By waiting member, the time of the first of the consecutive units that left some of its envelopes queued. */
     private final long[] startMillis;
 
     /** Replaced, never modified. */
     private volatile BitSet backloggedMembers = new BitSet();
 
     BacklogDetector(int memberCount) {
-        unitCounts = new int[memberCount];
         startMillis = new long[memberCount];
     }
 
     /** Call after each own unit has taken its envelopes. */
     void recordUnit(IntPredicate hasQueuedEnvelopes, long nowMillis) {
         BitSet members = new BitSet();
-        for (int memberIndex = 0; memberIndex < unitCounts.length; memberIndex++) {
+        for (int memberIndex = 0; memberIndex < startMillis.length; memberIndex++) {
             if (!hasQueuedEnvelopes.test(memberIndex)) {
-                unitCounts[memberIndex] = 0;
-            } else if (unitCounts[memberIndex]++ == 0) {
+                waitingMembers.clear(memberIndex);
+            } else if (!waitingMembers.get(memberIndex)) {
+                waitingMembers.set(memberIndex);
                 startMillis[memberIndex] = nowMillis;
+            } else if (nowMillis - startMillis[memberIndex] >= MIN_DURATION_MILLIS) {
+                members.set(memberIndex);
             }
-            members.set(
-                    memberIndex,
-                    unitCounts[memberIndex] >= MIN_UNIT_COUNT
-                            && nowMillis - startMillis[memberIndex] >= MIN_DURATION_MILLIS);
         }
         backloggedMembers = members;
     }

@@ -9,16 +9,17 @@ import org.nauset.protocol.encoding.Bytes;
  * sent in one step of the consensus thread shares one flush per peer.
  */
 public interface PeerNetwork {
-    void send(int peerIndex, PeerMessage message);
+    /** Encodes message on the calling thread. */
+    default void send(int peerIndex, PeerMessage message) {
+        sendEncoded(peerIndex, message, message.encode());
+    }
 
     /**
-     * Like send, for a large message that a worker has encoded.
+     * Sends a message without encoding it again, so that a worker can encode a large one.
      *
      * @param encoded message.encode()
      */
-    default void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
-        send(peerIndex, message);
-    }
+    void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded);
 
     /** Sends to every other validator. */
     void broadcast(PeerMessage message);

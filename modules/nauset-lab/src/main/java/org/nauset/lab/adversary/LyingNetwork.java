@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.protocol.encoding.Bytes;
 
 /** Passes each outgoing message through the active lies, and never exposes or cuts off a colluder. */
 final class LyingNetwork implements PeerNetwork {
@@ -21,8 +22,9 @@ final class LyingNetwork implements PeerNetwork {
     }
 
     @Override
-    public void send(int peerIndex, PeerMessage message) {
-        createSender(network::send).sendMessage(peerIndex, message);
+    public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
+        createSender((peer, sent) -> network.sendEncoded(peer, sent, sent.equals(message) ? encoded : sent.encode()))
+                .sendMessage(peerIndex, message);
     }
 
     /** Keeps the shared encoding of a broadcast where the lies leave the message as it is. */

@@ -80,11 +80,6 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
 
     @Override
-    public void send(int peerIndex, PeerMessage message) {
-        sendEncoded(peerIndex, message, message.encode());
-    }
-
-    @Override
     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
         Lane lane = Lane.getForMessage(message);
         enqueueFrame(getLink(peerIndex, lane), message.getType(), createFrame(lane, encoded));

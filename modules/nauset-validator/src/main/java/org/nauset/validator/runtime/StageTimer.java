@@ -70,11 +70,6 @@ final class StageTimer implements PeerNetwork {
     }
 
     @Override
-    public void send(int peerIndex, PeerMessage message) {
-        network.send(peerIndex, message);
-    }
-
-    @Override
     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
         network.sendEncoded(peerIndex, message, encoded);
     }

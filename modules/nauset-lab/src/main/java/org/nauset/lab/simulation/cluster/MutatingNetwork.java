@@ -63,7 +63,7 @@ final class MutatingNetwork implements PeerNetwork {
     }
 
     @Override
-    public void send(int peerIndex, PeerMessage message) {
+    public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
         SeededRandom random = context.random();
         recordMessage(message);
         if (message instanceof UnitMessage(List<Digest> unusedDigests, Unit unit)
@@ -80,7 +80,7 @@ final class MutatingNetwork implements PeerNetwork {
             PeerMessage original = random.nextBoolean() ? message : random.drawElement(recordedMessages);
             network.send(peerIndex, random.drawBoolean(0.8) ? mutateMessage(original) : original);
         }
-        network.send(peerIndex, message);
+        network.sendEncoded(peerIndex, message, encoded);
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.SignedHeader;
@@ -80,9 +81,9 @@ final class ProcessMonitor {
                 ? network
                 : new PeerNetwork() {
                     @Override
-                    public void send(int peerIndex, PeerMessage message) {
+                    public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
                         checkSentMessage(message);
-                        network.send(peerIndex, message);
+                        network.sendEncoded(peerIndex, message, encoded);
                     }
 
                     @Override

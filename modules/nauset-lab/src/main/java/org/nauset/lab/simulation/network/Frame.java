@@ -13,8 +13,8 @@ final class Frame {
     final boolean isBulk;
     private @Nullable VerifiedMessage verified;
 
-    Frame(PeerMessage message) {
-        encoded = Bytes.wrap(message.encode().toByteArray());
+    Frame(PeerMessage message, Bytes encoded) {
+        this.encoded = Bytes.wrap(encoded.toByteArray());
         isBulk = message.getType().isBulk();
     }
 

@@ -11,6 +11,7 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 
 /**
@@ -70,16 +71,16 @@ public final class SimulatedNetwork {
     public PeerNetwork createPort(int sender) {
         return new PeerNetwork() {
             @Override
-            public void send(int peerIndex, PeerMessage message) {
+            public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
                 if (peerIndex == sender) {
                     throw new IllegalArgumentException("peerIndex=" + peerIndex + " is the sender");
                 }
-                sendFrame(sender, peerIndex, new Frame(message));
+                sendFrame(sender, peerIndex, new Frame(message, encoded));
             }
 
             @Override
             public void broadcast(PeerMessage message) {
-                Frame frame = new Frame(message);
+                Frame frame = new Frame(message, message.encode());
                 for (int recipient = 0; recipient < validatorCount; recipient++) {
                     sendFrame(sender, recipient, frame);
                 }

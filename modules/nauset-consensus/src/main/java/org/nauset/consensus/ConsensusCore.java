@@ -2,8 +2,8 @@ package org.nauset.consensus;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
+import org.nauset.consensus.block.BatchLimit;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.context.CoreContext;
@@ -363,11 +363,23 @@ public final class ConsensusCore {
         @Override
         public void handleCertifiedBlock(CertifiedBlock block, Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes) {
             ports.blockListener().handleCertifiedBlock(block);
-            block.batch().stream()
-                    .map(unit -> graph.findUnit(unit.reference()))
-                    .filter(Objects::nonNull)
-                    .forEach(AdmittedUnit::markCertified);
-            ownEnvelopes.completeUnits(block.batch(), ownOutcomes);
+            // The limit is per creator, so the own units suffice to apply it to a fetched block too.
+            BatchLimit ownLimit = new BatchLimit(context.cluster().getParameters());
+            for (BatchUnit batchUnit : block.batch()) {
+                AdmittedUnit unit = graph.findUnit(batchUnit.reference());
+                if (unit == null) {
+                    continue;
+                }
+                unit.markCertified();
+                UnitReference reference = unit.getReference();
+                if (reference.creator() == context.getOwnIndex()) {
+                    if (ownLimit.tryAddUnit(unit)) {
+                        ownEnvelopes.completeUnit(reference, ownOutcomes.getOrDefault(reference, List.of()));
+                    } else {
+                        ownEnvelopes.requeueUnit(reference);
+                    }
+                }
+            }
         }
 
         @Override

@@ -15,10 +15,12 @@ import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.consensus.verification.UnitVerdicts;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** Runs decided batches through the ledger in order. It pauses at an envelope whose verdict is still being computed. */
 final class BatchExecutor {
     private final int ownIndex;
+    private final ProtocolParameters parameters;
     private final Ledger ledger;
     private final UnitGraph graph;
     private final EnvelopeVerification verification;
@@ -41,8 +43,14 @@ final class BatchExecutor {
         }
     }
 
-    BatchExecutor(int ownIndex, Ledger ledger, UnitGraph graph, EnvelopeVerification verification) {
+    BatchExecutor(
+            int ownIndex,
+            ProtocolParameters parameters,
+            Ledger ledger,
+            UnitGraph graph,
+            EnvelopeVerification verification) {
         this.ownIndex = ownIndex;
+        this.parameters = parameters;
         this.ledger = ledger;
         this.graph = graph;
         this.verification = verification;
@@ -50,7 +58,14 @@ final class BatchExecutor {
 
     void addDraft(BlockDraft draft) {
         drafts.add(draft);
-        draft.batch.forEach(unit -> verification.requireVerdicts(getUnit(unit)));
+        BatchLimit limit = new BatchLimit(parameters);
+        for (BatchUnit batchUnit : draft.batch) {
+            AdmittedUnit unit = getUnit(batchUnit);
+            if (limit.tryAddUnit(unit) && unit.getEnvelopeCount() > 0) {
+                draft.executedUnits.add(unit);
+                verification.requireVerdicts(unit);
+            }
+        }
     }
 
     int getDraftCount() {
@@ -64,9 +79,8 @@ final class BatchExecutor {
         if (draft == null) {
             return null;
         }
-        for (; unitIndex < draft.batch.size(); unitIndex++) {
-            AdmittedUnit unit = getUnit(draft.batch.get(unitIndex));
-            if (unit.getEnvelopeCount() > 0 && !executeUnit(unit, draft)) {
+        for (; unitIndex < draft.executedUnits.size(); unitIndex++) {
+            if (!executeUnit(draft.executedUnits.get(unitIndex), draft)) {
                 return null;
             }
         }

@@ -85,7 +85,7 @@ public final class BlockChain {
         this.graph = graph;
         this.listener = listener;
         ports = context.ports();
-        executor = new BatchExecutor(context.getOwnIndex(), state.getLedger(), graph, verification);
+        executor = new BatchExecutor(context.getOwnIndex(), parameters, state.getLedger(), graph, verification);
         checkpoints = new CheckpointExchange(
                 context.cluster(), context.settings(), context.keys().checkpointShareKey(), context.outbox(), ports);
         certifiedTip = new Tip(0, context.cluster().getSigningContext().clusterId(), 0);
@@ -167,13 +167,18 @@ public final class BlockChain {
     /**
      * Takes a verified block at the height after the certified one.
      *
+     * @param isRecent whether peers may still wait for this validator's share; faulty ones can complete a checkpoint
+     *     that no honest validator has
      * @return false if that height is being built here, so the caller must offer it again
      */
-    public boolean offerFetchedBlock(CertifiedBlock block) {
+    public boolean offerFetchedBlock(CertifiedBlock block, boolean isRecent) {
         if (block.getHeight() > getDecidedHeight()) {
             Optional<Snapshot> snapshot = applyToState(block);
             ports.store().appendFetchedBlock(block);
             snapshot.ifPresent(this::saveSnapshot);
+            if (isRecent) {
+                checkpoints.sendShare(block.getHeader());
+            }
             block.batch().forEach(unit -> listener.handleExecutedUnit(unit.reference()));
             publishBlock(block, Map.of());
             return true;

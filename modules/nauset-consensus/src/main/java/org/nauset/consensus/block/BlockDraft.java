@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.block.BatchUnit;
@@ -28,6 +29,10 @@ final class BlockDraft {
     final long height;
     final List<BatchUnit> batch;
     final long timestampMillis;
+
+    /** The units of the batch that have envelopes and are within the {@link BatchLimit}. */
+    final List<AdmittedUnit> executedUnits = new ArrayList<>();
+
     final List<Entry> entries = new ArrayList<>();
     final List<ValidatorStore.EntrySource> sources = new ArrayList<>();
     /** For each own unit in the batch, one outcome per envelope. */

@@ -37,9 +37,8 @@ final class CheckpointExchange {
         private OpenBlock(BlockDraft draft, BlockHeader header, CheckpointExchange exchange) {
             this.draft = draft;
             this.header = header;
-            Digest digest = header.computeDigest();
-            byte[] message = Checkpoint.createMessage(exchange.cluster.getSigningContext(), digest);
-            ownShare = new CheckpointShare(header.height(), digest, Bytes.wrap(exchange.shareKey.sign(message)));
+            ownShare = exchange.sendShare(header);
+            byte[] message = Checkpoint.createMessage(exchange.cluster.getSigningContext(), ownShare.headerDigest());
             builtMillis = exchange.ports.clock().getMonotonicMillis();
             collector = exchange.combiner.createCollector(message, combined -> signature = combined);
         }
@@ -77,9 +76,17 @@ final class CheckpointExchange {
     void signHeader(BlockDraft draft, BlockHeader header) {
         OpenBlock block = new OpenBlock(draft, header, this);
         openBlocks.put(header.height(), block);
-        outbox.broadcastWithin(settings.tuning().checkpointShareDelayMillis(), block.ownShare);
         block.addShare(settings.validatorIndex(), block.ownShare);
         earlyShares.removeBelow(header.height() + 1).forEach(early -> block.addShare(early.signer(), early.share()));
+    }
+
+    /** Signs a header that was built here or is already certified, and broadcasts the share. */
+    CheckpointShare sendShare(BlockHeader header) {
+        Digest digest = header.computeDigest();
+        byte[] signature = shareKey.sign(Checkpoint.createMessage(cluster.getSigningContext(), digest));
+        CheckpointShare share = new CheckpointShare(header.height(), digest, Bytes.wrap(signature));
+        outbox.broadcastWithin(settings.tuning().checkpointShareDelayMillis(), share);
+        return share;
     }
 
     /** The caller bounds the share's height. */

@@ -1,12 +1,10 @@
 package org.nauset.consensus.creation;
 
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
-import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -29,17 +27,22 @@ public final class OwnEnvelopes {
     }
 
     /** Each part of a merged envelope gets the outcome of the whole. */
-    public void completeUnits(List<BatchUnit> batch, Map<UnitReference, List<EnvelopeOutcome>> outcomesByUnit) {
-        for (BatchUnit unit : batch) {
-            Content content = contentByUnit.remove(unit.reference());
-            if (content != null) {
-                List<EnvelopeOutcome> outcomes = outcomesByUnit.getOrDefault(unit.reference(), List.of());
-                queue.completeEnvelopes(
-                        content.envelopes(),
-                        content.envelopeIndexes().stream()
-                                .map(index -> index < outcomes.size() ? outcomes.get(index) : EnvelopeOutcome.UNKNOWN)
-                                .toList());
-            }
+    public void completeUnit(UnitReference unit, List<EnvelopeOutcome> outcomes) {
+        Content content = contentByUnit.remove(unit);
+        if (content != null) {
+            queue.completeEnvelopes(
+                    content.envelopes(),
+                    content.envelopeIndexes().stream()
+                            .map(index -> index < outcomes.size() ? outcomes.get(index) : EnvelopeOutcome.UNKNOWN)
+                            .toList());
+        }
+    }
+
+    /** The unit's block has omitted its envelopes. */
+    public void requeueUnit(UnitReference unit) {
+        Content content = contentByUnit.remove(unit);
+        if (content != null) {
+            queue.requeueEnvelopes(content.envelopes());
         }
     }
 

@@ -14,6 +14,7 @@ public final class AdmittedUnit {
     private final long location;
     private final int payloadBytes;
     private final int envelopeCount;
+    private final int instructionCount;
     private boolean isCertified;
 
     AdmittedUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
@@ -22,6 +23,9 @@ public final class AdmittedUnit {
         this.location = location;
         payloadBytes = unit.unit().payload().getLength();
         envelopeCount = unit.envelopes().size();
+        instructionCount = unit.envelopes().stream()
+                .mapToInt(envelope -> envelope.getPayloads().size())
+                .sum();
     }
 
     public SignedHeader getSignedHeader() {
@@ -51,6 +55,10 @@ public final class AdmittedUnit {
 
     public int getEnvelopeCount() {
         return envelopeCount;
+    }
+
+    public int getInstructionCount() {
+        return instructionCount;
     }
 
     /** True if the unit is known to be in a certified block. Being ordered here does not imply it. */

@@ -17,7 +17,7 @@ public interface EnvelopeQueue {
      */
     List<Envelope> takeEnvelopes(long roundCount);
 
-    /** Their unit can no longer be ordered, so they are queued again. */
+    /** Their unit can no longer be ordered, or its block has omitted them, so they are queued again. */
     void requeueEnvelopes(List<Envelope> envelopes);
 
     /** Their unit is in a certified block. outcomes has one element per envelope. */

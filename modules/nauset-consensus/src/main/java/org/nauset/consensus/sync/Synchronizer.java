@@ -89,7 +89,8 @@ public final class Synchronizer {
         long nowMillis = context.getNowMillis();
         waitingBlocks.headMap(chain.getCertifiedHeight(), true).clear();
         CertifiedBlock next = waitingBlocks.get(chain.getCertifiedHeight() + 1);
-        if (next != null && chain.offerFetchedBlock(next)) {
+        if (next != null
+                && chain.offerFetchedBlock(next, next.getHeight() > peerHeights.getClusterHeight() - LAG_BLOCKS)) {
             return nowMillis;
         }
         if (nowMillis >= nextPollMillis) {

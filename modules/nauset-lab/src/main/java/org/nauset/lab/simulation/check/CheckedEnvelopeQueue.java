@@ -30,7 +30,7 @@ public final class CheckedEnvelopeQueue extends ForwardingEnvelopeQueue {
         return envelopes;
     }
 
-    /** The unit is below the floor, and so is every earlier one. */
+    /** The unit is in a block or below the floor, and so is every earlier one. */
     @Override
     public void requeueEnvelopes(List<Envelope> envelopes) {
         if (!envelopes.isEmpty() && takenLists.pollFirst() != envelopes) {

@@ -35,4 +35,5 @@ cheap, so the reports are the likely cause; the two were not measured apart. Nei
 A second reviewer (a model) found that an alert was hashed before its cheap checks, and that an uncertified alert was repeated for
 ever. Both are fixed. The first restart test assumed that an unsynced proof survives a kill, and failed when one did not. Its
 replacement syncs the proofs first. Another reviewer confirmed the cause, and that the replacement fails under four planted defects.
-No test yet fails if `sendAlertsIfDue` omits its deadline; the alert would then leave at the next step, within 50 ms.
+If `sendAlertsIfDue` omitted its deadline, the alert would leave at the next step, within 50 ms;
+`stepReturnsTheDeadlineOfAPostponedAlert` detects that.

@@ -3,8 +3,6 @@ package org.nauset.validator.runtime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ConsensusCore;
 import org.nauset.consensus.port.CoreStatus;
@@ -20,22 +18,16 @@ import org.slf4j.LoggerFactory;
 final class StatusPublisher {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatusPublisher.class);
 
-    /** Connectivity and disk usage change slowly, and cost more to read than a step should pay. */
-    private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     private final ValidatorConfig config;
-    private final PeerTransport transport;
-    private final LogStore store;
+    private final StatusSampler sampler;
 
     private volatile @Nullable ServiceStatus status;
     private volatile List<ForkProof> forkProofs = List.of();
     private volatile long publishedNanos;
-    private long sampledNanos;
 
     StatusPublisher(ValidatorConfig config, PeerTransport transport, LogStore store) {
         this.config = config;
-        this.transport = transport;
-        this.store = store;
+        sampler = new StatusSampler(config.genesis().getValidatorCount(), transport::isConnected, store);
     }
 
     /** Called on the consensus thread. */
@@ -54,25 +46,8 @@ final class StatusPublisher {
                     current.clusterHeight(),
                     current.lastSignedRound());
         }
-        long nowNanos = System.nanoTime();
-        publishedNanos = nowNanos;
-        if (previous == null || nowNanos - sampledNanos >= SAMPLE_INTERVAL_NANOS) {
-            sampledNanos = nowNanos;
-            store.refreshFreeDiskBytes();
-            List<Integer> connectedPeers = IntStream.range(0, config.genesis().getValidatorCount())
-                    .filter(transport::isConnected)
-                    .boxed()
-                    .toList();
-            status = new ServiceStatus(
-                    current, connectedPeers, store.getUsedBytes(), store.getFreeDiskBytes(), store.isNearlyFull());
-        } else {
-            status = new ServiceStatus(
-                    current,
-                    previous.connectedPeers(),
-                    previous.storedBytes(),
-                    previous.freeDiskBytes(),
-                    previous.isDiskNearlyFull());
-        }
+        publishedNanos = System.nanoTime();
+        status = sampler.createStatus(current, publishedNanos);
     }
 
     /** Only after the first publishStatus. */

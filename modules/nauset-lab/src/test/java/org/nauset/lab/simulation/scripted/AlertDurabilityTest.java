@@ -2,27 +2,28 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.Proxy;
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.ConsensusCore;
-import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.ValidatorStore;
-import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -36,46 +37,44 @@ class AlertDurabilityTest {
     @Test
     void syncThatReleasesAnAlertCoversTheForkProof() {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
-        ClusterContext context = cluster.keys.clusterContext();
-        SimulatedDisk disk = new SimulatedDisk();
         List<String> calls = new ArrayList<>();
-        try (TestStore fixture = new TestStore(disk, StoreSettings.createDefaults(context.getGenesis(), 0))) {
-            ValidatorStore store = (ValidatorStore) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {ValidatorStore.class}, (_, method, arguments) -> {
-                        switch (method.getName()) {
-                            case "putSafetyRecord" ->
-                                calls.add(((String) arguments[0]).replaceAll("[0-9a-f]{64}", "DIGEST"));
-                            case "requestSync" -> calls.add("sync");
-                            default -> {}
-                        }
-                        return method.invoke(fixture.getStore(), arguments);
-                    });
-            SimulatedProcess process = cluster.getProcess(0);
-            CorePorts ports = new CorePorts(
-                    process,
-                    process,
-                    cluster.simulation.getNetwork().createPort(0),
-                    store,
-                    new SubmissionQueue(context.getGenesis(), 0, process, () -> {}, _ -> {}),
-                    _ -> {},
-                    ParentOverride.NONE);
-            ConsensusCore core = new ConsensusCore(
-                    context,
-                    CoreSettings.createDefaults(0, 0),
-                    cluster.keys.validatorKeys().getFirst(),
-                    ports);
-            core.start();
-
-            // Units of round 1 need no admitted parents.
-            for (int count = 0; count < 2; count++) {
-                UnitMessage variant = cluster.getByzantinePeer(3).signUnitWithInventedParents(1, Bytes.EMPTY);
-                core.handleMessage(3, new MessageVerifier(context).verifyFrame(variant.encode()));
-            }
+        try (TestStore fixture = openStore(cluster)) {
+            ConsensusCore core = startCore(cluster, cluster.getProcess(0), fixture, calls::add);
+            deliverFork(cluster, 3, core);
             core.runStep();
         }
 
         // What survives a power loss is a prefix of these calls that may end at the sync.
         assertThat(calls).containsExactly("fork/3", "alert/DIGEST", "sync");
+    }
+
+    @Test
+    void stepReturnsTheDeadlineOfAPostponedAlert() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(5, 6);
+        });
+        AtomicLong nowMillis = new AtomicLong();
+        Clock clock = Reflection.newProxy(Clock.class, (_, _, _) -> nowMillis.get());
+        List<Long> alertTimesMillis = new ArrayList<>();
+        try (TestStore fixture = openStore(cluster)) {
+            ConsensusCore core = startCore(cluster, clock, fixture, call -> {
+                if (call.equals("alert/DIGEST")) {
+                    alertTimesMillis.add(nowMillis.get());
+                }
+            });
+            deliverFork(cluster, 5, core);
+            assertThat(core.runStep()).isGreaterThan(40);
+
+            nowMillis.set(10);
+            deliverFork(cluster, 6, core);
+            assertThat(core.runStep()).isEqualTo(40);
+
+            nowMillis.set(40);
+            assertThat(core.runStep()).isGreaterThan(40);
+        }
+
+        assertThat(alertTimesMillis).containsExactly(0L, 40L);
     }
 
     @Test
@@ -268,5 +267,47 @@ class AlertDurabilityTest {
         }
 
         assertThat(shares).hasSize(3);
+    }
+
+    private static TestStore openStore(ScriptedCluster cluster) {
+        return new TestStore(new SimulatedDisk(), StoreSettings.createDefaults(cluster.keys.getGenesis(), 0));
+    }
+
+    /** Starts a second core of validator 0 that only the test calls. callObserver receives its safety record keys and syncs. */
+    private static ConsensusCore startCore(
+            ScriptedCluster cluster, Clock clock, TestStore fixture, Consumer<String> callObserver) {
+        ValidatorStore store = Reflection.newProxy(ValidatorStore.class, (_, method, arguments) -> {
+            switch (method.getName()) {
+                case "putSafetyRecord" ->
+                    callObserver.accept(((String) arguments[0]).replaceAll("[0-9a-f]{64}", "DIGEST"));
+                case "requestSync" -> callObserver.accept("sync");
+                default -> {}
+            }
+            return method.invoke(fixture.getStore(), arguments);
+        });
+        CorePorts ports = new CorePorts(
+                clock,
+                cluster.getProcess(0),
+                cluster.simulation.getNetwork().createPort(0),
+                store,
+                new SubmissionQueue(cluster.keys.getGenesis(), 0, clock, () -> {}, _ -> {}),
+                _ -> {},
+                ParentOverride.NONE);
+        ConsensusCore core = new ConsensusCore(
+                cluster.keys.clusterContext(),
+                CoreSettings.createDefaults(0, 0),
+                cluster.keys.validatorKeys().getFirst(),
+                ports);
+        core.start();
+        return core;
+    }
+
+    private static void deliverFork(ScriptedCluster cluster, int forker, ConsensusCore core) {
+        // Units of round 1 need no admitted parents.
+        for (int count = 0; count < 2; count++) {
+            UnitMessage variant = cluster.getByzantinePeer(forker).signUnitWithInventedParents(1, Bytes.EMPTY);
+            core.handleMessage(
+                    forker, new MessageVerifier(cluster.keys.clusterContext()).verifyFrame(variant.encode()));
+        }
     }
 }

@@ -1,0 +1,71 @@
+package org.nauset.validator.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nauset.validator.runtime.StatusSampler.SAMPLE_INTERVAL_NANOS;
+
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.storage.LogStore;
+import org.nauset.storage.StoreExecutors;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.Disk;
+import org.nauset.storage.disk.ForwardingDisk;
+import org.nauset.storage.disk.LocalDisk;
+import org.nauset.validator.api.ServiceStatus;
+
+/** All times are simulated. */
+class StatusSamplerTest {
+    private static final long MIN_FREE_DISK_BYTES = 1000;
+    private static final CoreStatus CORE_STATUS =
+            new CoreStatus(CoreStatus.Phase.ACTIVE, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), 0, 0, 0, 0, 0);
+
+    private final Queue<Runnable> storeTasks = new ArrayDeque<>();
+    private long freeDiskBytes = 5000;
+
+    @Test
+    void measuresTheFreeDiskSpaceOncePerIntervalWithoutAnyWrite(@TempDir Path directory) {
+        try (LogStore store = openStore(directory)) {
+            StatusSampler sampler = new StatusSampler(4, _ -> true, store);
+            long nowNanos = 0;
+            sampler.createStatus(CORE_STATUS, nowNanos);
+
+            for (long expectedBytes : new long[] {4000, MIN_FREE_DISK_BYTES - 1, MIN_FREE_DISK_BYTES}) {
+                freeDiskBytes = expectedBytes;
+                while (!storeTasks.isEmpty()) {
+                    storeTasks.remove().run();
+                }
+                nowNanos += SAMPLE_INTERVAL_NANOS;
+                sampler.createStatus(CORE_STATUS, nowNanos - 1);
+                assertThat(storeTasks).isEmpty();
+
+                ServiceStatus status = sampler.createStatus(CORE_STATUS, nowNanos);
+                assertThat(status.freeDiskBytes()).isEqualTo(expectedBytes);
+                assertThat(status.isDiskNearlyFull()).isEqualTo(expectedBytes < MIN_FREE_DISK_BYTES);
+            }
+        }
+    }
+
+    private LogStore openStore(Path directory) {
+        Disk disk = new ForwardingDisk(new LocalDisk(directory)) {
+            @Override
+            public long getFreeBytes() {
+                return freeDiskBytes;
+            }
+        };
+        Genesis genesis = DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis();
+        return LogStore.open(
+                disk,
+                StoreSettings.createDefaults(genesis, 0).withMinFreeDiskBytes(MIN_FREE_DISK_BYTES),
+                new StoreExecutors(
+                        storeTasks::add, storeTasks::add, storeTasks::add, storeTasks::add, Assertions::fail));
+    }
+}

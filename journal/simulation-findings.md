@@ -77,4 +77,4 @@ A single batch of late units is still bounded only by `gc_depth`; a lower bound 
 
 ## Not covered
 
-- A snapshot larger than one reply, and retention with an archive directory.
+- A snapshot larger than one reply (only `LargeSnapshotTest` has one), and retention with an archive directory.

@@ -7,7 +7,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
- * One chunk of a snapshot; checkpoint is null if the sender has none.
+ * One chunk of a snapshot; checkpoint is null if the sender has none, or no download at the requested offset.
  */
 public record SnapshotReply(long requestId, @Nullable Checkpoint checkpoint, Bytes chunk) implements PeerMessage {
 

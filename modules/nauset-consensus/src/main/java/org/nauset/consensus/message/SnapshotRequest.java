@@ -4,7 +4,8 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 
 /**
- * Asks for the state of the recipient's newest snapshot from offset on.
+ * Asks for one chunk of a snapshot's state. Offset 0 starts a download, for which the recipient chooses the snapshot. Any
+ * other offset must be the end of the previous chunk.
  */
 public record SnapshotRequest(long requestId, int offset) implements PeerMessage {
 

@@ -16,6 +16,7 @@ public interface BlockArchive {
     @Nullable
     CertifiedBlock readBlock(long height);
 
+    /** Does not block. */
     @Nullable
     Snapshot readNewestSnapshot();
 

@@ -14,7 +14,7 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads one peer's newest snapshot, chunk by chunk, and installs it. */
+/** Downloads the snapshot that one peer offers, chunk by chunk, and installs it. */
 final class SnapshotDownload {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
     private static final int NO_PEER = -1;

@@ -16,7 +16,6 @@ import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
 
 /** Answers block and snapshot requests on workers: one waiting request per peer, within a shared budget. */
@@ -34,7 +33,11 @@ public final class SyncServer {
     private final CorePorts ports;
     private final BlockArchive archive;
     private final ServingBudget budget;
-    private final Map<Integer, Supplier<Reply>> waitingRequests = new LinkedHashMap<>();
+    private final SnapshotLeases snapshotLeases;
+
+    /** By peer, the action that starts the reply. */
+    private final Map<Integer, Runnable> waitingRequests = new LinkedHashMap<>();
+
     private int openTaskCount;
 
     /** Encoding megabytes would stall the consensus thread, so the worker does it (journal/flooding.md). */
@@ -49,36 +52,33 @@ public final class SyncServer {
         archive = ports.store().getArchive();
         long bytesPerMillisecond = computeBytesPerMillisecond(validatorCount);
         budget = new ServingBudget(validatorCount, ports.clock(), bytesPerMillisecond, bytesPerMillisecond);
+        // One request may be served at the start of its timeout, and the next at the end of its own.
+        snapshotLeases = new SnapshotLeases(
+                archive::readNewestSnapshot, 2 * SyncSources.computeContinuationTimeoutMillis(validatorCount));
     }
 
     public void handleBlockRequest(int peer, BlockRequest request) {
-        waitingRequests.put(peer, () -> readBlocks(request));
+        waitingRequests.put(peer, () -> startReply(peer, () -> readBlocks(request)));
     }
 
     public void handleSnapshotRequest(int peer, SnapshotRequest request) {
         waitingRequests.put(peer, () -> {
-            SnapshotReply reply = readSnapshotChunk(request);
-            return new Reply(reply, reply.chunk().getLength());
+            SnapshotReply reply =
+                    snapshotLeases.serveChunk(peer, request, ports.clock().getMonotonicMillis());
+            startReply(peer, () -> new Reply(reply, reply.chunk().getLength()));
         });
     }
 
     /** Starts the requests that the budget allows, in arrival order. Returns when to call it again. */
     public long serveRequests() {
+        long nowMillis = ports.clock().getMonotonicMillis();
+        snapshotLeases.expireLeases(nowMillis);
         for (int peer : List.copyOf(waitingRequests.keySet())) {
             if (openTaskCount < MAX_OPEN_TASK_COUNT && budget.getDebtBytes(peer) < BURST_BYTES) {
-                openTaskCount++;
-                ports.tasks()
-                        .runTask(
-                                TaskRunner.Priority.BACKGROUND,
-                                Objects.requireNonNull(waitingRequests.remove(peer)),
-                                reply -> {
-                                    openTaskCount--;
-                                    budget.addDebt(peer, reply.costBytes());
-                                    ports.network().sendEncoded(peer, reply.message(), reply.encoded());
-                                });
+                Objects.requireNonNull(waitingRequests.remove(peer)).run();
             }
         }
-        return waitingRequests.isEmpty() ? Long.MAX_VALUE : ports.clock().getMonotonicMillis() + POLL_INTERVAL_MILLIS;
+        return waitingRequests.isEmpty() ? Long.MAX_VALUE : nowMillis + POLL_INTERVAL_MILLIS;
     }
 
     /** How long the request after a full reply waits for the budget while faultBound other peers flood. */
@@ -88,6 +88,15 @@ public final class SyncServer {
 
     private static long computeBytesPerMillisecond(int validatorCount) {
         return DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, Synchronizer.MAX_DOWNLOADS);
+    }
+
+    private void startReply(int peer, Supplier<Reply> task) {
+        openTaskCount++;
+        ports.tasks().runTask(TaskRunner.Priority.BACKGROUND, task, reply -> {
+            openTaskCount--;
+            budget.addDebt(peer, reply.costBytes());
+            ports.network().sendEncoded(peer, reply.message(), reply.encoded());
+        });
     }
 
     /** Whole blocks up to the reply size. Only the first is split, if it alone exceeds that size. */
@@ -127,15 +136,5 @@ public final class SyncServer {
                 firstEntryIndex == 0 ? block.batch() : List.of(),
                 firstEntryIndex,
                 block.entries().subList(firstEntryIndex, endIndex));
-    }
-
-    private SnapshotReply readSnapshotChunk(SnapshotRequest request) {
-        Snapshot snapshot = archive.readNewestSnapshot();
-        if (snapshot == null || request.offset() > snapshot.state().getLength()) {
-            return new SnapshotReply(request.requestId(), null, Bytes.EMPTY);
-        }
-        int chunkBytes = Math.min(PeerMessage.SYNC_REPLY_BYTES, snapshot.state().getLength() - request.offset());
-        return new SnapshotReply(
-                request.requestId(), snapshot.checkpoint(), snapshot.state().slice(request.offset(), chunkBytes));
     }
 }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.protocol.genesis.Genesis;
 
 /** Rates peers as sources of bulk data. Each has at most one open download; one that lies or stalls is set aside. */
 final class SyncSources {
@@ -36,7 +37,6 @@ final class SyncSources {
     private final CoreContext context;
     private final PeerHeights peerHeights;
     private final List<Source> sources;
-    /** A timeout discards the earlier parts of a block or snapshot, so a later part may also wait for the source's budget. */
     private final long continuationTimeoutMillis;
 
     private long nextRequestId;
@@ -46,11 +46,14 @@ final class SyncSources {
         this.peerHeights = peerHeights;
         sources =
                 Stream.generate(Source::new).limit(context.getValidatorCount()).toList();
-        continuationTimeoutMillis = REQUEST_TIMEOUT_MILLIS
-                + SyncServer.computeMaxWaitMillis(
-                        context.getValidatorCount(),
-                        context.cluster().getGenesis().getFaultBound());
+        continuationTimeoutMillis = computeContinuationTimeoutMillis(context.getValidatorCount());
         nextRequestId = context.settings().randomSeed();
+    }
+
+    /** A timeout discards the earlier parts of a block or snapshot, so a later part may also wait for the source's budget. */
+    static long computeContinuationTimeoutMillis(int validatorCount) {
+        return REQUEST_TIMEOUT_MILLIS
+                + SyncServer.computeMaxWaitMillis(validatorCount, Genesis.computeFaultBound(validatorCount));
     }
 
     record Candidate(int peer, PeerStatus status) {}

@@ -1,5 +1,6 @@
 package org.nauset.consensus.sync;
 
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,12 @@ public final class Synchronizer {
     /** After this long without the next block, a snapshot is requested too: the peers ahead may all have skipped it. */
     private static final long SNAPSHOT_FALLBACK_MILLIS = 10_000;
 
+    /**
+     * A catch-up downloads only snapshots for this long. Then it downloads blocks too, and starts a snapshot at most this
+     * often: one that takes longer than snapshot_interval blocks to arrive never closes the lag by itself.
+     */
+    private static final long SNAPSHOT_WAIT_MILLIS = 3000;
+
     private static final long POLL_INTERVAL_MILLIS = 50;
     /** Eight replies of 2 MiB per round trip of 100 ms exceed the disk's rate. */
     static final int MAX_DOWNLOADS = 8;
@@ -47,6 +54,8 @@ public final class Synchronizer {
     private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
     /** When each recent backfill block was appended; the archive shows it a little later. */
     private final Map<Long, Long> backfilledMillis = new LinkedHashMap<>();
+    /** The peers asked for a snapshot. It is cleared when they exceed f, and so include an honest one. */
+    private final BitSet triedSnapshotSources = new BitSet();
     /** Gaps can exist only up to this height. */
     private long backfillHeight;
 
@@ -176,16 +185,22 @@ public final class Synchronizer {
         long nextHeight = chain.getCertifiedHeight() + 1;
         long reachedHeight = Math.min(status.certifiedHeight(), peerHeights.getClusterHeight());
         int snapshotInterval = context.cluster().getParameters().snapshotInterval();
-        boolean needsSnapshot = reachedHeight > chain.getDecidedHeight() + snapshotInterval + LAG_BLOCKS
+        long nowMillis = context.getNowMillis();
+        boolean isSnapshotAhead = reachedHeight > chain.getDecidedHeight() + snapshotInterval + LAG_BLOCKS;
+        boolean needsSnapshot = (isSnapshotAhead && nowMillis < behindSinceMillis + SNAPSHOT_WAIT_MILLIS)
                 || status.firstRetainedHeight() > nextHeight;
+        // A liar that serves blocks fastest is the first candidate, and must not receive every retry.
+        boolean isRetryDue = isSnapshotAhead
+                && nowMillis >= fallbackMillis + SNAPSHOT_WAIT_MILLIS
+                && !triedSnapshotSources.get(candidate.peer());
         boolean isFallbackDue = reachedHeight >= nextHeight
-                && context.getNowMillis() >= Math.max(fallbackMillis, getProgressMillis()) + SNAPSHOT_FALLBACK_MILLIS;
-        if ((needsSnapshot || isFallbackDue) && !snapshotDownload.isRunning()) {
+                && nowMillis >= Math.max(fallbackMillis, getProgressMillis()) + SNAPSHOT_FALLBACK_MILLIS;
+        if ((needsSnapshot || isRetryDue || isFallbackDue) && !snapshotDownload.isRunning()) {
             // A peer that falsely claims to have removed the next block must not postpone the fallback.
             if (!needsSnapshot) {
-                fallbackMillis = context.getNowMillis();
+                fallbackMillis = nowMillis;
             }
-            snapshotDownload.startDownload(candidate.peer());
+            startSnapshotDownload(candidate.peer());
             return true;
         }
         if (needsSnapshot) {
@@ -206,6 +221,14 @@ public final class Synchronizer {
             downloads.startDownload(candidate.peer(), firstHeight, isNeeded, /* isBackfill= */ false);
         }
         return firstHeight != 0;
+    }
+
+    private void startSnapshotDownload(int peer) {
+        triedSnapshotSources.set(peer);
+        if (triedSnapshotSources.cardinality() > context.cluster().getGenesis().getFaultBound()) {
+            triedSnapshotSources.clear();
+        }
+        snapshotDownload.startDownload(peer);
     }
 
     private void requestBackfill(SyncSources.Candidate candidate) {

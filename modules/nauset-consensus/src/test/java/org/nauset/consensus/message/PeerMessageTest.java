@@ -43,6 +43,14 @@ class PeerMessageTest {
         }
     }
 
+    @Property(tries = 100, seed = "4")
+    void blockReplyFitsItsEstimate(@ForAll long seed) {
+        Bytes frame = SampleMessages.createCodec(PeerMessage.Type.BLOCK_REPLY).encodeSample(seed);
+
+        assertThat(frame.getLength())
+                .isLessThanOrEqualTo(PeerMessage.decode(frame).estimateEncodedBytes());
+    }
+
     @Test
     void rejectsWhatNoHonestValidatorSends() {
         SampleValues samples = new SampleValues(1);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.consensus.message.BlockReply;
@@ -96,6 +97,47 @@ class ByzantineSourceTest {
         assertThat(ScriptedCluster.listEntries(blocks)).hasSize(300);
         assertThat(cluster.getStatus(0).clusterHeight()).isLessThanOrEqualTo(cluster.getReportedHeight());
         assertThat(cluster.getEventCount("malformed_frames")).isZero();
+    }
+
+    @Test
+    void fastestBlockSourceCannotWithholdEverySnapshot() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.gcDepth = 10;
+            script.snapshotInterval = 10;
+            script.byzantineIndexes = List.of(1);
+        });
+        cluster.stopValidator(0);
+        cluster.waitForHeight(1000);
+        ByzantinePeer source = cluster.getByzantinePeer(1);
+        BlockArchive archive = cluster.getProcess(2).getArchive();
+        List<PeerMessage> requests = new ArrayList<>();
+        source.setResponder((peer, message) -> {
+            if (message instanceof PeerStatus) {
+                source.network.send(peer, new PeerStatus(1_000_000, 1_000_000, 1, 0, new BitSet()));
+            } else if (peer == 0 && message instanceof BlockRequest request) {
+                CertifiedBlock block = archive.readBlock(request.firstHeight());
+                if (block != null) {
+                    BlockReply.Part part = new BlockReply.Part(block.checkpoint(), block.batch(), 0, block.entries());
+                    source.network.send(0, new BlockReply(request.requestId(), List.of(part)));
+                }
+            } else if (peer == 0 && message instanceof SnapshotRequest request) {
+                requests.add(request);
+                source.network.send(0, new SnapshotReply(request.requestId(), null, Bytes.EMPTY));
+            }
+        });
+        // The honest claims arrive after the time in which a catch-up requests only snapshots.
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.sender() != 1);
+        cluster.startValidator(0);
+        cluster.runFor(4000);
+        cluster.dropDeliveries(delivery -> delivery.sender() != 1 && delivery.message() instanceof BlockReply);
+
+        cluster.waitUntil("height=1000", () -> cluster.getStatus(0).certifiedHeight() > 1000);
+        cluster.dropDeliveries(_ -> false);
+        cluster.waitForIdenticalBlocks(10);
+
+        assertThat(requests).isNotEmpty();
+        assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
     }
 
     private static BlockReply.Part falsifyBlock(CertifiedBlock block, SourceLie lie, Digest gatewayId) {

@@ -12,6 +12,7 @@ import org.nauset.storage.StoreSettings;
 /** The settings of a {@link ScriptedCluster}. A test overwrites the defaults that matter to it. */
 final class ClusterScript {
     int validatorCount = 4;
+    int gatewayCount = 1;
     int gcDepth = 100;
     int snapshotInterval = 200;
     int maxUnitInstructions = 2048;
@@ -38,7 +39,7 @@ final class ClusterScript {
                 gcDepth,
                 sequenceWindow,
                 snapshotInterval,
-                64,
+                Math.max(64, gatewayCount),
                 64);
     }
 }

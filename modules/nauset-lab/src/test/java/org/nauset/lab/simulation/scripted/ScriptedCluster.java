@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,12 +59,13 @@ final class ScriptedCluster {
     private final NavigableMap<Long, NavigableMap<Integer, UnitHeader>> headersByRound = new TreeMap<>();
     private final List<Consumer<Delivery>> observers = new ArrayList<>();
     private Predicate<Delivery> dropFilter = _ -> false;
+    private ToLongFunction<Delivery> extraDelayMillis = _ -> 0;
 
     ScriptedCluster(Consumer<ClusterScript> customizer) {
         ClusterScript script = new ClusterScript();
         customizer.accept(script);
         keys = ClusterKeys.dealCluster(
-                script.suite, script.createParameters(), script.validatorCount, 1, context.random());
+                script.suite, script.createParameters(), script.validatorCount, script.gatewayCount, context.random());
         roundLimits = new long[script.validatorCount];
         limitRounds(Long.MAX_VALUE);
         // Equal intervals make the round rate independent of the load.
@@ -134,6 +136,11 @@ final class ScriptedCluster {
 
     void dropDeliveries(Predicate<Delivery> filter) {
         dropFilter = filter;
+    }
+
+    /** Holds messages back at their recipients, so that later ones may overtake them. */
+    void delayDeliveries(ToLongFunction<Delivery> delayMillis) {
+        extraDelayMillis = delayMillis;
     }
 
     /** No validator signs a unit above round. */
@@ -271,7 +278,7 @@ final class ScriptedCluster {
         return keys.getGenesis().initialClients().getFirst();
     }
 
-    /** Signs as the only gateway, and tells the forgery check. */
+    /** Signs as the first gateway, and tells the forgery check. */
     Envelope signInstructions(long firstSequence, String... payloads) {
         return recordSigned(
                 getGateway(),
@@ -323,7 +330,12 @@ final class ScriptedCluster {
                             .putIfAbsent(unit.getHeader().creator(), unit.getHeader());
                 }
                 observers.forEach(observer -> observer.accept(delivery));
-                process.handleMessage(peerIndex, verified);
+                long delayMicros = extraDelayMillis.applyAsLong(delivery) * EventScheduler.MICROS_PER_MILLI;
+                if (delayMicros == 0) {
+                    process.handleMessage(peerIndex, verified);
+                } else {
+                    context.scheduler().scheduleAfter(delayMicros, () -> process.handleMessage(peerIndex, verified));
+                }
             }
 
             @Override

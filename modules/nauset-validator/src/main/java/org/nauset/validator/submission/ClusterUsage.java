@@ -27,8 +27,12 @@ final class ClusterUsage {
         totalRate = Arrays.stream(memberRates).sum();
     }
 
+    double getMeanRate() {
+        return totalRate / memberRates.length;
+    }
+
     /** The member's rate divided by the mean of all members' rates; 0 in an idle cluster. */
     double computeRelativeRate(int memberIndex) {
-        return totalRate < 1 ? 0 : memberRates[memberIndex] * memberRates.length / totalRate;
+        return totalRate < 1 ? 0 : memberRates[memberIndex] / getMeanRate();
     }
 }

@@ -60,6 +60,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final PriorityQueue<Submission> queued = new PriorityQueue<>();
     private final IdentityHashMap<List<Envelope>, OwnUnit> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
+    private boolean wasUnitFull;
     private long outstandingCost;
     private long acceptedCount;
     private long duplicateCount;
@@ -82,7 +83,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         signatureCost = parameters.maxUnitBytes() / parameters.maxUnitEnvelopes();
         instructionCost = parameters.maxUnitBytes() / parameters.maxUnitInstructions();
         maxOutstandingCost = Math.min(MAX_OUTSTANDING_COST, MAX_OUTSTANDING_UNIT_COUNT * parameters.maxUnitBytes());
-        unitBudget = new UnitBudget(parameters.maxUnitBytes());
+        unitBudget = new UnitBudget(parameters.maxUnitBytes(), clock.getMonotonicMillis());
         memberCount = genesis.getValidatorCount();
         usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
         shares = new MemberShares(memberCount, validatorIndex, usage);
@@ -151,7 +152,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         List<Envelope> envelopes = new ArrayList<>();
         UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
         long nowMillis = clock.getMonotonicMillis();
-        unitBudget.startUnit(roundCount, nowMillis);
+        unitBudget.startUnit(roundCount, usage.getMeanRate(), wasUnitFull, nowMillis);
         shares.startUnit();
         while (!queued.isEmpty() && unit.computeFillFraction() < unitBudget.getFraction()) {
             Submission next = queued.element();
@@ -163,6 +164,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
             shares.recordTaken(next);
             gatewayShares.recordTaken(next);
         }
+        wasUnitFull = !queued.isEmpty();
         backlogs.recordUnit(memberIndex -> shares.getQueuedCost(memberIndex) > 0, nowMillis);
         if (!envelopes.isEmpty()) {
             inFlight.put(envelopes, new OwnUnit(submissions, unitBudget.recordCreation(nowMillis)));

@@ -10,7 +10,8 @@ import java.util.Deque;
  * lower of two: that of a {@link RoundController}, and one for a backlog behind the rounds, such as unchecked signatures.
  * The latter settles at a function of the latency from a unit's creation to its checkpoint: a full unit up to
  * FULL_LATENCY_MILLIS, and half as much for each HALVING_MILLIS above that. Every validator sees about the same rounds
- * and latency, so all have about the same budget, whatever their own load. See journal/overload-control.md.
+ * and latency, so all have about the same budget, whatever their own load. A {@link BudgetFloor} bounds it from below.
+ * See journal/overload-control.md.
  */
 final class UnitBudget {
     /** About the highest mean latency at which p99 is 3 s. Below it, faults or distance may be the cause. */
@@ -41,6 +42,7 @@ final class UnitBudget {
     private final Deque<Sample> openSamples = new ArrayDeque<>();
 
     private final RoundController rounds = new RoundController();
+    private final BudgetFloor floor = new BudgetFloor();
     private long unitCount;
     private long roundStartMillis;
 
@@ -51,8 +53,9 @@ final class UnitBudget {
     /** Of a full unit. */
     private double fraction = 1;
 
-    UnitBudget(int fullCost) {
+    UnitBudget(int fullCost, long nowMillis) {
         this.fullCost = fullCost;
+        roundStartMillis = nowMillis;
     }
 
     double getFraction() {
@@ -75,11 +78,19 @@ final class UnitBudget {
      * not remove, so the controller sees the duration of one round.
      *
      * @param roundCount the rounds since the previous own unit
+     * @param meanBytesPerSecond the cluster's rate of final entries, divided by the validator count
+     * @param hasBacklog whether the previous own unit left envelopes in the queue
      */
-    void startUnit(long roundCount, long nowMillis) {
+    void startUnit(long roundCount, double meanBytesPerSecond, boolean hasBacklog, long nowMillis) {
+        long durationMillis = nowMillis - roundStartMillis;
+        if (getMaxHalvingCount() == 0) {
+            floor.recordNormalRound(meanBytesPerSecond, durationMillis);
+        } else if (hasBacklog) {
+            floor.recordBackloggedRound(durationMillis);
+        }
         meanRoundCount += (Math.min(roundCount, MAX_SAMPLED_ROUND_COUNT) - meanRoundCount) / AVERAGED_UNIT_COUNT;
         // Without an open unit, the time since the previous one may be the idle round interval.
-        rounds.recordRound(openSamples.isEmpty() ? 0 : (nowMillis - roundStartMillis) / roundCount);
+        rounds.recordRound(openSamples.isEmpty() ? 0 : durationMillis / roundCount);
         roundStartMillis = nowMillis;
         updateFraction();
     }
@@ -113,6 +124,10 @@ final class UnitBudget {
     }
 
     private void updateFraction() {
-        fraction = Math.pow(0.5, Math.max(halvingCount, rounds.getHalvingCount()));
+        fraction = Math.clamp(floor.getCost() / fullCost, Math.pow(0.5, getMaxHalvingCount()), 1);
+    }
+
+    private double getMaxHalvingCount() {
+        return Math.max(halvingCount, rounds.getHalvingCount());
     }
 }

@@ -98,6 +98,39 @@ final class OverloadControlTest {
                 .containsOnly(0L);
     }
 
+    /** The onset activates the round controller, and the later rounds exceed its target. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 9})
+    void keepsTheEarlierRateWhileFaultsMakeRoundsAndDecisionsSlow(int decisionRoundCount) {
+        ClusterModel model = new ClusterModel(128_000, decisionRoundCount);
+        model.runLoad(createZipfFlows(12_000, 16), 120, 0, 30);
+
+        Result onset = model.runLoad(createEqualFlows(12_000, 11), 450, 0, 2);
+        Result steady = model.runLoad(createEqualFlows(12_000, 11), 340, 0, 60);
+
+        assertThat(steady.refusedCounts()).containsOnly(0L);
+        assertThat(onset.refusedCounts()).containsOnly(0L);
+    }
+
+    /** The worst case for the budget floor: the round controller gives up, and only the latency rule remains. */
+    @Test
+    void limitsLatencyWhenAnOverloadFollowsALoadNearTheCapacity() {
+        ClusterModel model = new ClusterModel(20_000, 6);
+        model.runLoad(createEqualFlows(17_000, 16), 60, 0, 60);
+        model.runLoad(createEqualFlows(60_000, 16), 60, 0, 30);
+
+        Result steady = model.runLoad(createEqualFlows(60_000, 16), 60, 0, 30);
+
+        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * 20_000);
+        assertThat(steady.p99Millis()).isLessThan(3_500);
+    }
+
+    private static List<Flow> createEqualFlows(int totalRate, int validatorCount) {
+        return IntStream.range(0, validatorCount)
+                .mapToObj(index -> new Flow(index, index, (double) totalRate / validatorCount))
+                .toList();
+    }
+
     /** Member m sends in proportion to 1 / (m + 1), to two validators. */
     private static List<Flow> createZipfFlows(int totalRate, int validatorCount) {
         double weightSum =

@@ -35,6 +35,9 @@ final class LinkSet {
     private static final int RUN_ENVELOPE_COUNT = 40;
 
     private static final long REBALANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** After a backlog report. About one round, in which an overloaded validator can send hundreds of refusals. */
+    private static final long MIN_REBALANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** Gateways return at random times within this period, so that the first ones find out if the fault persists. */
     private static final long RETURN_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -63,7 +66,8 @@ final class LinkSet {
 
     private long raceEndNanos;
     private long reconnectNanos;
-    private long rebalanceNanos;
+    private long lastRebalanceNanos;
+    private long rebalanceIntervalNanos;
     private long returnNanos;
 
     LinkSet(
@@ -79,7 +83,7 @@ final class LinkSet {
         demand = new LinkDemand(nowNanos);
         raceEndNanos = nowNanos;
         reconnectNanos = nowNanos;
-        rebalanceNanos = nowNanos;
+        lastRebalanceNanos = nowNanos;
         postponeReturn(nowNanos);
     }
 
@@ -116,9 +120,11 @@ final class LinkSet {
         }
         turnEnvelopeCount = 0;
         turnLink = null;
+        int minLoad = Integer.MAX_VALUE;
         for (ValidatorLink link : active) {
-            if (link.getWindow().hasRoom(nowNanos)
-                    && (turnLink == null || computeLoad(link, nowNanos) < computeLoad(turnLink, nowNanos))) {
+            int load = link.getWindow().hasRoom(nowNanos) ? computeLoad(link, nowNanos) : Integer.MAX_VALUE;
+            if (load < minLoad) {
+                minLoad = load;
                 turnLink = link;
             }
         }
@@ -141,7 +147,7 @@ final class LinkSet {
     void recordBacklog(ValidatorLink link, long nowNanos) {
         selector.recordBacklog(link.getValidatorIndex(), nowNanos);
         demand.recordBacklog(nowNanos);
-        rebalanceNanos = nowNanos;
+        rebalanceIntervalNanos = MIN_REBALANCE_INTERVAL_NANOS;
     }
 
     void sendRequest(ValidatorLink link, SubmitRequest request) {
@@ -214,7 +220,7 @@ final class LinkSet {
     void removeLink(ValidatorLink link, boolean isLate, long nowNanos) {
         link.close();
         if (demand.recordLostLink(link.getWindow().getOutstandingCount(), nowNanos)) {
-            rebalanceNanos = nowNanos;
+            rebalanceIntervalNanos = 0;
         }
         if (link.equals(source)) {
             source = null;
@@ -244,10 +250,11 @@ final class LinkSet {
      * @param isCongested whether validators keep refusing this gateway
      */
     void rebalanceLinks(int openEnvelopeCount, boolean isCongested, long nowNanos) {
-        if (nowNanos - rebalanceNanos < 0 || active.isEmpty()) {
+        if (nowNanos - lastRebalanceNanos < rebalanceIntervalNanos || active.isEmpty()) {
             return;
         }
-        rebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
+        lastRebalanceNanos = nowNanos;
+        rebalanceIntervalNanos = REBALANCE_INTERVAL_NANOS;
         retired.stream()
                 .filter(link -> link.getWindow().getOutstandingCount() == 0)
                 .forEach(ValidatorLink::close);
@@ -286,13 +293,16 @@ final class LinkSet {
     }
 
     private void adjustToDemand(int openEnvelopeCount, boolean isCongested, long nowNanos) {
-        int neededCount = demand.computeNeededCount(
-                isCongested ? openEnvelopeCount : 0, isActive(selector.getHomeValidator()), nowNanos);
+        int neededCount = Math.min(
+                context.getGenesis().getValidatorCount(),
+                demand.computeNeededCount(
+                        isCongested ? openEnvelopeCount : 0, isActive(selector.getHomeValidator()), nowNanos));
         if (neededCount > active.size()) {
             addCandidates(selector.listAvailable(nowNanos), neededCount - active.size());
         } else if (demand.takeBacklogReport()) {
-            List<Integer> alternatives = selector.listWithoutBacklog(nowNanos);
-            boolean isOverloaded = selector.mayAllBeFaulty(alternatives, nowNanos);
+            List<Integer> available = selector.listAvailable(nowNanos);
+            List<Integer> alternatives = selector.filterWithoutBacklog(available, nowNanos);
+            boolean isOverloaded = selector.mayAllBeFaulty(alternatives.size(), available.size());
             if (isOverloaded) {
                 demand.recordOverload(nowNanos);
             }

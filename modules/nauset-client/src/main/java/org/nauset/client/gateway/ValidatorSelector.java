@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -64,20 +63,18 @@ final class ValidatorSelector {
     }
 
     /** A censor never has a backlog, so a validator that was faulty is left out even when its penalty has ended. */
-    List<Integer> listWithoutBacklog(long nowNanos) {
-        return listAvailable(nowNanos).stream()
+    List<Integer> filterWithoutBacklog(List<Integer> validators, long nowNanos) {
+        return validators.stream()
                 .filter(validatorIndex ->
                         !context.getDirectory().getHealth(validatorIndex).wasRecentlyFaulty(nowNanos))
                 .filter(validatorIndex -> !hasBacklogSince(validatorIndex, nowNanos - BACKLOG_MEMORY_NANOS))
                 .toList();
     }
 
-    /** Whether these available validators and those with a penalty are at most f together, or the list is empty. */
-    boolean mayAllBeFaulty(List<Integer> validators, long nowNanos) {
-        long penalizedCount = IntStream.range(0, context.getGenesis().getValidatorCount())
-                .filter(validatorIndex -> !isAvailable(validatorIndex, nowNanos))
-                .count();
-        return validators.size() <= Math.max(0, context.getGenesis().getFaultBound() - penalizedCount);
+    /** Whether candidateCount is 0, or that many validators and those with a penalty are at most f together. */
+    boolean mayAllBeFaulty(int candidateCount, int availableCount) {
+        int penalizedCount = context.getGenesis().getValidatorCount() - availableCount;
+        return candidateCount <= Math.max(0, context.getGenesis().getFaultBound() - penalizedCount);
     }
 
     /**

@@ -46,12 +46,18 @@ class LoadBalancingTest {
             ValidatorSelector selector = new ValidatorSelector(cluster.getContext(), cluster.getGatewayCredentials(0));
             long nowNanos = System.nanoTime();
             List.of(0, 1, 2, 3, 4).forEach(validatorIndex -> selector.recordBacklog(validatorIndex, nowNanos));
-            List<Integer> alternatives = selector.listWithoutBacklog(nowNanos);
+            List<Integer> alternatives = listWithoutBacklog(selector, nowNanos);
             assertThat(alternatives).containsExactlyInAnyOrder(5, 6);
-            assertThat(selector.mayAllBeFaulty(alternatives, nowNanos)).isTrue();
+            assertThat(selector.mayAllBeFaulty(
+                            alternatives.size(),
+                            selector.listAvailable(nowNanos).size()))
+                    .isTrue();
 
             selector.avoidValidator(0, nowNanos);
-            assertThat(selector.mayAllBeFaulty(alternatives, nowNanos)).isFalse();
+            assertThat(selector.mayAllBeFaulty(
+                            alternatives.size(),
+                            selector.listAvailable(nowNanos).size()))
+                    .isFalse();
         }
     }
 
@@ -63,9 +69,9 @@ class LoadBalancingTest {
             cluster.getContext().getDirectory().getHealth(3).markFaulty(nowNanos);
 
             assertThat(selector.listAvailable(nowNanos + 60 * SECOND_NANOS)).contains(3);
-            assertThat(selector.listWithoutBacklog(nowNanos + 60 * SECOND_NANOS))
+            assertThat(listWithoutBacklog(selector, nowNanos + 60 * SECOND_NANOS))
                     .containsExactlyInAnyOrder(0, 1, 2);
-            assertThat(selector.listWithoutBacklog(nowNanos + 700 * SECOND_NANOS))
+            assertThat(listWithoutBacklog(selector, nowNanos + 700 * SECOND_NANOS))
                     .contains(3);
         }
     }
@@ -90,5 +96,9 @@ class LoadBalancingTest {
         assertThat(demand.computeNeededCount(0, false, 0)).isEqualTo(1);
         assertThat(demand.computeNeededCount(1, false, 0)).isEqualTo(2);
         assertThat(demand.computeNeededCount(640, true, 0)).isEqualTo(10);
+    }
+
+    private static List<Integer> listWithoutBacklog(ValidatorSelector selector, long nowNanos) {
+        return selector.filterWithoutBacklog(selector.listAvailable(nowNanos), nowNanos);
     }
 }

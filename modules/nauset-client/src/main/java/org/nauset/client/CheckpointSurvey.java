@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls every validator's checkpoint while many receipts of this process are late. A newer verified checkpoint proves
- * that the cluster is running without the validators that lack it, and those are marked as lagging. While the whole
- * cluster is stalled no such checkpoint exists, so no gateway moves. See journal/regional-failover.md.
+ * Polls every validator's checkpoint while many receipts of this process are late. A newer verified checkpoint at
+ * f + 1 validators proves that the cluster is running without those that lack it, and they are marked as lagging. While
+ * the whole cluster is stalled no such checkpoint exists, so no gateway moves. See journal/regional-failover.md.
  *
  * <p>One instance covers one period of late receipts. Its state is confined to one event loop, except where noted.
  */
@@ -140,7 +140,7 @@ final class CheckpointSurvey {
                         "Avoiding validatorIndex={}: it {} while the cluster is at height={}",
                         connection.getValidatorIndex(),
                         isBehind ? "certifies no block" : "does not reply",
-                        history.getHeight());
+                        history.getHighestHeight());
             }
         }
 
@@ -195,7 +195,7 @@ final class CheckpointSurvey {
 
         private void recordCheckpoint(Checkpoint checkpoint) {
             long height = checkpoint.header().height();
-            if (height <= history.getHeight()) {
+            if (height <= history.getHighestHeight()) {
                 history.recordHeight(connection.getValidatorIndex(), height, System.nanoTime());
                 return;
             }

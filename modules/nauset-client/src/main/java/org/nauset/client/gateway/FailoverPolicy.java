@@ -1,11 +1,13 @@
 package org.nauset.client.gateway;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.routing.HeightHistory;
+import org.nauset.client.routing.HeightQuery;
 import org.nauset.client.routing.ValidatorHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,12 @@ final class FailoverPolicy {
     /** An envelope normally becomes final within 7 blocks, however long the rounds take. */
     private static final int LATE_BLOCK_COUNT = 12;
 
+    /** Validators that keep up differ by about this many blocks. */
+    private static final int TOLERATED_LAG_BLOCK_COUNT = 1;
+
+    /** Bounds the delay that a false report of a low height can cause. */
+    private static final int MAX_BEHIND_TIMEOUT_COUNT = 3;
+
     private static final int LARGE_BACKLOG_COUNT = 1024;
     /** Small against the shortest timeout. */
     private static final long SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -29,16 +37,19 @@ final class FailoverPolicy {
     private final ClientContext context;
     private final Credentials credentials;
     /** After a stall, the receipts that look late may be waiting in the socket buffers until this time. */
-    private long recoveryEndNanos = System.nanoTime();
+    private long recoveryEndNanos;
 
     /** The latest creation time of an envelope whose receipt has arrived. */
-    private long newestFinalNanos = System.nanoTime();
+    private long newestFinalNanos;
 
-    private long searchNanos = System.nanoTime();
+    private long searchNanos;
 
-    FailoverPolicy(ClientContext context, Credentials credentials) {
+    FailoverPolicy(ClientContext context, Credentials credentials, long nowNanos) {
         this.context = context;
         this.credentials = credentials;
+        recoveryEndNanos = nowNanos;
+        newestFinalNanos = nowNanos;
+        searchNanos = nowNanos;
     }
 
     void recordTimerDelay(long delayNanos, long nowNanos) {
@@ -110,12 +121,18 @@ final class FailoverPolicy {
         ValidatorLink suspect = isSourceCurrent && envelope.link != null ? envelope.link : source;
         ValidatorHealth health = suspect.getHealth();
         boolean isOvertaken = context.getProgress().isOvertaken(envelope.attemptNanos, nowNanos);
+        if (isOvertaken
+                && !isSourceCurrent
+                && nowNanos - envelope.attemptNanos < MAX_BEHIND_TIMEOUT_COUNT * timeoutNanos
+                && mayBeBehind(source, timeoutNanos, nowNanos)) {
+            return null;
+        }
         // An honest validator with a full queue includes envelopes in bursts, so it needs a longer observation.
         boolean isRefusing = health.hasRefusedSince(nowNanos - 2 * timeoutNanos);
         long recentNanos = nowNanos - (isRefusing ? timeoutNanos * 3 / 2 : timeoutNanos / 2);
         boolean servesNobody = !health.hasIncludedSince(recentNanos)
                 || (suspect.equals(source) && !health.hasDeliveredSince(recentNanos));
-        if (isOvertaken && confirmFault(suspect, servesNobody, nowNanos)) {
+        if (isOvertaken && confirmFault(suspect, servesNobody, isRefusing, nowNanos)) {
             return suspect;
         }
         // Moving refused envelopes around does not relieve an overloaded cluster, so they get the lower rate.
@@ -124,20 +141,44 @@ final class FailoverPolicy {
         }
         // If every validator in use has failed, no envelope is overtaken. Only the others can show the progress.
         HeightHistory history = context.requestSurvey(credentials, nowNanos);
+        boolean includesNothing = !health.hasIncludedSince(nowNanos - timeoutNanos);
         boolean isLateInBlocks = !isRefusing
                 && !history.isResuming(nowNanos)
                 && history.countBlocksSince(envelope.attemptNanos) >= LATE_BLOCK_COUNT;
-        return isLateInBlocks && confirmFault(suspect, !health.hasIncludedSince(nowNanos - timeoutNanos), nowNanos)
-                ? suspect
-                : null;
+        return isLateInBlocks && confirmFault(suspect, includesNothing, isRefusing, nowNanos) ? suspect : null;
+    }
+
+    /**
+     * Validators that withhold their checkpoint shares certify each block before the honest ones can. Their receipts
+     * therefore show no fault of a source that lacks the block, and the survey decides whether that source lags.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles a failure.
+    private boolean mayBeBehind(ValidatorLink source, long timeoutNanos, long nowNanos) {
+        if (!source.isConnected()) {
+            return false;
+        }
+        HeightQuery query = source.getHealth().getHeightQuery();
+        if (query.tryStartRequest(nowNanos)) {
+            long expectedHeight = context.getProgress().getReceiptHeight() - TOLERATED_LAG_BLOCK_COUNT;
+            source.getConnection()
+                    .requestStatus(Duration.ofNanos(timeoutNanos / 4))
+                    .whenComplete((status, failure) -> query.recordResult(
+                            failure == null && status.getCertifiedHeight() < expectedHeight, System.nanoTime()));
+        }
+        HeightQuery.Result result = query.getResult(timeoutNanos, nowNanos);
+        if (result == HeightQuery.Result.BEHIND) {
+            context.requestSurvey(credentials, nowNanos);
+        }
+        return result != HeightQuery.Result.NOT_BEHIND;
     }
 
     /** Marks the validator faulty if it serves nobody, and returns whether it is marked. */
-    private boolean confirmFault(ValidatorLink suspect, boolean servesNobody, long nowNanos) {
-        // At most f validators are faulty. Avoiding more would concentrate an overload on the rest.
+    private boolean confirmFault(ValidatorLink suspect, boolean servesNobody, boolean isRefusing, long nowNanos) {
+        // Avoiding more than f would concentrate an overload on the rest. Without an overload, the marks of honest
+        // validators that have paused must not use up those that f censors need.
+        int maxFaultyCount = (isRefusing ? 1 : 2) * context.getGenesis().getFaultBound();
         if (servesNobody
-                && context.getDirectory().countFaulty(nowNanos)
-                        < context.getGenesis().getFaultBound()
+                && context.getDirectory().countFaulty(nowNanos) < maxFaultyCount
                 && suspect.getHealth().markFaulty(nowNanos)) {
             LOGGER.info(
                     "Avoiding validatorIndex={}: its receipts are late while the cluster makes progress",

@@ -91,7 +91,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
         eventLoop = context.selectEventLoop();
         outbox = new Outbox(context, credentials, settings, eventLoop);
         selector = new ValidatorSelector(context, credentials);
-        failoverPolicy = new FailoverPolicy(context, credentials);
+        failoverPolicy = new FailoverPolicy(context, credentials, System.nanoTime());
         timer = new StepTimer(eventLoop, failoverPolicy, this::runStep);
         lookups = new ReceiptLookups(context, credentials.getClientId(), eventLoop, this::handleLookup);
         errors = new ErrorTally(context.getGenesis());
@@ -160,6 +160,8 @@ final class GatewayDriver implements ValidatorLink.Listener {
             }
         }
         if (nextOrdinal > startOrdinal) {
+            context.getProgress()
+                    .recordReceiptHeight(receipts.get(0).checkpoint().header().height());
             link.getHealth().recordDelivery(nowNanos);
             links.recordDelivery(link, nowNanos);
             errors.clear();
@@ -425,7 +427,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
             if (!links.mayHaveRaced(envelope.sentNanos)) {
                 envelope.link.getHealth().recordInclusion(envelope.sentNanos, nowNanos);
             }
-            envelope.link.getWindow().recordReceipt();
+            envelope.link.getWindow().recordReceipt(nowNanos - envelope.sentNanos);
             failoverPolicy.recordReceipt(envelope, nowNanos);
         }
     }

@@ -21,6 +21,9 @@ final class SendWindow {
     /** Under sustained overload, one envelope in five is then refused once. */
     private static final double GROWTH_PER_RECEIPT = 0.25;
 
+    /** If the validator has refused nothing between an envelope's sending and its receipt. */
+    private static final double FAST_GROWTH_PER_RECEIPT = 2;
+
     private int outstandingCount;
     private double size = Double.POSITIVE_INFINITY;
     private long pauseEndNanos;
@@ -57,9 +60,10 @@ final class SendWindow {
         return outstandingCount;
     }
 
-    void recordReceipt() {
+    /** @param sendNanos when the envelope was sent on this link */
+    void recordReceipt(long sendNanos) {
         pauseCount = 0;
-        size += GROWTH_PER_RECEIPT;
+        size += sendNanos - pauseEndNanos > 0 ? FAST_GROWTH_PER_RECEIPT : GROWTH_PER_RECEIPT;
     }
 
     /**

@@ -1,13 +1,16 @@
 package org.nauset.client.routing;
 
 import java.util.ArrayDeque;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * When this process learned of each certified height. The history begins once f + 1 validators have reported: before
- * that, an old checkpoint followed by a current one would look like progress. Thread-safe.
+ * When this process learned that f + 1 validators, and therefore an honest one, had certified each height. Fewer prove
+ * nothing, because validators that withhold their shares can be ahead of all honest ones. Thread-safe.
  */
 public final class HeightHistory {
     /** Over 12 s at 20 blocks per second, which exceeds the longest timeout. */
@@ -20,11 +23,15 @@ public final class HeightHistory {
     private record Sample(long height, long learnedNanos) {}
 
     private final int faultBound;
-    private final BitSet reporters = new BitSet();
+    private final Map<Integer, Long> heightsByValidator = new HashMap<>();
     /** Ascending in both fields. */
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    private long height;
+    private long highestHeight;
+
+    /** The highest height when the history began. An old checkpoint followed by this one is not progress. */
+    private long initialHeight;
+
     private long resumeNanos;
     private long resumeDurationNanos;
 
@@ -32,15 +39,23 @@ public final class HeightHistory {
         this.faultBound = faultBound;
     }
 
-    /** @param reportedHeight of a verified checkpoint, or at most {@link #getHeight} */
+    /** @param reportedHeight of a verified checkpoint, or at most {@link #getHighestHeight} */
     public synchronized void recordHeight(int validatorIndex, long reportedHeight, long nowNanos) {
-        reporters.set(validatorIndex);
-        height = Math.max(height, reportedHeight);
-        Sample last = samples.peekLast();
-        if (reporters.cardinality() <= faultBound || (last != null && last.height() == height)) {
+        heightsByValidator.merge(validatorIndex, reportedHeight, Math::max);
+        highestHeight = Math.max(highestHeight, reportedHeight);
+        if (heightsByValidator.size() <= faultBound) {
             return;
         }
-        if (last != null && nowNanos - last.learnedNanos() > STALL_NANOS) {
+        List<Long> descendingHeights = heightsByValidator.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        long height = descendingHeights.get(faultBound);
+        Sample last = samples.peekLast();
+        if (last == null) {
+            initialHeight = highestHeight;
+        } else if (last.height() == height) {
+            return;
+        } else if (nowNanos - last.learnedNanos() > STALL_NANOS) {
             resumeNanos = nowNanos;
             resumeDurationNanos = Math.min(MAX_RESUME_NANOS, nowNanos - last.learnedNanos());
         }
@@ -50,11 +65,12 @@ public final class HeightHistory {
         samples.addLast(new Sample(height, nowNanos));
     }
 
-    public synchronized long getHeight() {
-        return height;
+    /** The highest height that any validator has reported. */
+    public synchronized long getHighestHeight() {
+        return highestHeight;
     }
 
-    /** The highest height known at timeNanos, or 0 if the history begins later. */
+    /** The height that f + 1 validators had reported at timeNanos, or 0 if the history begins later. */
     public synchronized long getHeightAt(long timeNanos) {
         long knownHeight = 0;
         for (Sample sample : samples) {
@@ -70,7 +86,7 @@ public final class HeightHistory {
     public synchronized long countBlocksSince(long startNanos) {
         for (Sample sample : samples) {
             if (sample.learnedNanos() - startNanos >= 0) {
-                return height - sample.height();
+                return Math.max(0, samples.getLast().height() - Math.max(sample.height(), initialHeight));
             }
         }
         return 0;

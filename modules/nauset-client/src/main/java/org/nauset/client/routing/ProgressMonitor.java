@@ -2,6 +2,7 @@ package org.nauset.client.routing;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Derives the late-receipt timeout from recent latencies, and tells a failed validator from a slow or paused cluster.
@@ -23,6 +24,7 @@ public final class ProgressMonitor {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final long[] samples = new long[SAMPLE_COUNT];
+    private final AtomicLong receiptHeight = new AtomicLong();
     private long totalSampleCount;
     private volatile long sampleNanos;
     private volatile long timeoutNanos = INITIAL_TIMEOUT_NANOS;
@@ -42,6 +44,15 @@ public final class ProgressMonitor {
 
     public long getTimeoutNanos() {
         return timeoutNanos;
+    }
+
+    /** The highest block from which this process has a verified receipt. */
+    public long getReceiptHeight() {
+        return receiptHeight.get();
+    }
+
+    public void recordReceiptHeight(long height) {
+        receiptHeight.accumulateAndGet(height, Math::max);
     }
 
     /** Records a receipt for an envelope that was first sent at sendNanos. Returns true if it ends a stall. */

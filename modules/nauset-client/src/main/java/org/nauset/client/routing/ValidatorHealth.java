@@ -16,6 +16,7 @@ public final class ValidatorHealth {
 
     private final Penalty unreachable;
     private final Penalty faulty;
+    private final HeightQuery heightQuery;
 
     /** By member, when this validator last reported a backlog. */
     private final Map<Integer, Long> backlogNanos = new ConcurrentHashMap<>();
@@ -34,6 +35,7 @@ public final class ValidatorHealth {
     ValidatorHealth(long nowNanos) {
         unreachable = new Penalty(Duration.ofSeconds(2), Duration.ofSeconds(30), nowNanos);
         faulty = new Penalty(Duration.ofSeconds(20), Duration.ofMinutes(10), nowNanos);
+        heightQuery = new HeightQuery(nowNanos);
         inclusionNanos = nowNanos - TimeUnit.HOURS.toNanos(1);
         includedSendNanos = inclusionNanos;
         deliveryNanos = inclusionNanos;
@@ -58,6 +60,10 @@ public final class ValidatorHealth {
     /** Also true for 10 minutes after the penalty has ended. */
     public boolean wasRecentlyFaulty(long nowNanos) {
         return faulty.hasRecentFailure(nowNanos);
+    }
+
+    public HeightQuery getHeightQuery() {
+        return heightQuery;
     }
 
     public boolean isMuted() {

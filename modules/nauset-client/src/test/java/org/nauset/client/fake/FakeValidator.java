@@ -262,6 +262,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             return Optional.of(ValidatorStatus.newBuilder()
                     .setValidatorIndex(validatorIndex)
                     .setPhase(ValidatorStatus.Phase.ACTIVE)
+                    .setCertifiedHeight(
+                            blocks.isEmpty() ? 0 : blocks.get(blocks.size() - 1).getHeight())
                     .addAllMutedValidators(mutedValidators)
                     .setMillisSinceCheckpoint(
                             isCutOff ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cutOffNanos) : 0)

@@ -75,7 +75,8 @@ class RegionFailureTest {
 
     @Test
     void firstReceiptAfterAStallClearsTheUnreachableValidators() {
-        FailoverPolicy policy = new FailoverPolicy(cluster.getContext(), cluster.getGatewayCredentials(0));
+        FailoverPolicy policy =
+                new FailoverPolicy(cluster.getContext(), cluster.getGatewayCredentials(0), System.nanoTime());
         long startNanos = System.nanoTime();
         PendingEnvelope envelope = new PendingEnvelope(
                 Envelope.createUnsigned(EntryKind.INSTRUCTION, false, Digest.ZERO, 0, List.of(Bytes.EMPTY)),
@@ -133,7 +134,7 @@ class RegionFailureTest {
     private long requestSurveyHeight() {
         return cluster.getContext()
                 .requestSurvey(cluster.getGatewayCredentials(0), System.nanoTime())
-                .getHeight();
+                .getHighestHeight();
     }
 
     private ValidatorHealth getHealth(int validatorIndex) {

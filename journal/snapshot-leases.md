@@ -29,8 +29,15 @@ By calculation that allowed 45 MB, or 4 MiB while f validators flood the source.
 | Always download both | Every restart would apply blocks that its snapshot is about to skip. |
 | Only snapshots for 3 s, then both (kept) | A restart with a fast snapshot is unchanged. A slow one wastes the snapshot download that the blocks overtake. |
 
-After the 3 s, snapshot downloads start at most once per 3 s. A source may offer the snapshot that is already installed, and
+After the 3 s, a failed snapshot download is retried at most once per 3 s. A source may offer the snapshot that is already installed, and
 repeated refusals would put every source of blocks into backoff. The retries also rotate over f + 1 peers, because a liar
 that serves blocks fastest is always the first candidate (`fastestBlockSourceCannotWithholdEverySnapshot`).
+
+A review found two ways in which the first version changed a restart with a small snapshot (`SnapshotTimingTest`):
+
+| First version | Effect | Now |
+|---|---|---|
+| The 3 s began with the first higher claim, but a snapshot is requested only after f + 1 | With connections 3 s apart, 896 of 1,000 skipped blocks were requested during a snapshot of 500 ms | They begin with the (f + 1)-th claim; no block is requested |
+| An installed snapshot also delayed the next by 3 s | Without blocks, the lag reached 108; a snapshot is due at 75 | Only a failure delays it; the lag stays below 90 |
 
 The rejected options were not built. Leases have run only in simulated time.

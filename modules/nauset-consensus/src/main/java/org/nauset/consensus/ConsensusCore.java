@@ -365,19 +365,23 @@ public final class ConsensusCore {
             ports.blockListener().handleCertifiedBlock(block);
             // The limit is per creator, so the own units suffice to apply it to a fetched block too.
             BatchLimit ownLimit = new BatchLimit(context.cluster().getParameters());
+            // An own unit that was lost with the disk has used an unknown part of the limit.
+            boolean isUsageKnown = true;
             for (BatchUnit batchUnit : block.batch()) {
-                AdmittedUnit unit = graph.findUnit(batchUnit.reference());
-                if (unit == null) {
+                UnitReference reference = batchUnit.reference();
+                AdmittedUnit unit = graph.findUnit(reference);
+                if (unit != null) {
+                    unit.markCertified();
+                }
+                if (reference.creator() != context.getOwnIndex()) {
                     continue;
                 }
-                unit.markCertified();
-                UnitReference reference = unit.getReference();
-                if (reference.creator() == context.getOwnIndex()) {
-                    if (ownLimit.tryAddUnit(unit)) {
-                        ownEnvelopes.completeUnit(reference, ownOutcomes.getOrDefault(reference, List.of()));
-                    } else {
-                        ownEnvelopes.requeueUnit(reference);
-                    }
+                if (unit == null) {
+                    isUsageKnown = false;
+                } else if (isUsageKnown && ownLimit.tryAddUnit(unit)) {
+                    ownEnvelopes.completeUnit(reference, ownOutcomes.getOrDefault(reference, List.of()));
+                } else {
+                    ownEnvelopes.requeueUnit(reference);
                 }
             }
         }

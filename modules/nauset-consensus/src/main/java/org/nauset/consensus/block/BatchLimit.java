@@ -11,7 +11,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  */
 public final class BatchLimit {
     /** A protocol rule. An honest creator has about one unit in a batch, and about four after a retransmission. */
-    private static final long MAX_FULL_UNIT_COUNT = 8;
+    public static final long MAX_FULL_UNIT_COUNT = 8;
 
     private static final class Usage {
         long payloadBytes;

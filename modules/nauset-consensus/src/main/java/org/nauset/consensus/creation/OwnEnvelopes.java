@@ -3,6 +3,7 @@ package org.nauset.consensus.creation;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.nauset.consensus.block.BatchLimit;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.protocol.envelope.Envelope;
@@ -15,9 +16,30 @@ public final class OwnEnvelopes {
 
     private final EnvelopeQueue queue;
     private final NavigableMap<UnitReference, Content> contentByUnit = new TreeMap<>();
+    /** How many envelopes at the head of the queue a block has omitted. */
+    private int omittedEnvelopeCount;
+    /** The rounds since envelopes were last requested from the queue. */
+    private long elapsedRoundCount;
 
     public OwnEnvelopes(EnvelopeQueue queue) {
         this.queue = queue;
+    }
+
+    /**
+     * Returns the envelopes of the next unit. Omitted ones wait until too few units are open for a block to omit them again.
+     * Otherwise, while own units arrive in bursts, newer envelopes could use the whole {@link BatchLimit} of every block.
+     *
+     * @param roundCount the rounds since the previous own unit
+     */
+    List<Envelope> takeEnvelopes(long roundCount) {
+        elapsedRoundCount += roundCount;
+        if (omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT) {
+            return List.of();
+        }
+        List<Envelope> envelopes = queue.takeEnvelopes(elapsedRoundCount);
+        elapsedRoundCount = 0;
+        omittedEnvelopeCount = Math.max(0, omittedEnvelopeCount - envelopes.size());
+        return envelopes;
     }
 
     void addUnit(UnitReference unit, List<Envelope> envelopes, List<Integer> envelopeIndexes) {
@@ -38,10 +60,11 @@ public final class OwnEnvelopes {
         }
     }
 
-    /** The unit's block has omitted its envelopes. */
+    /** The unit's block has omitted its envelopes, or may have. The ledger skips those that are already final. */
     public void requeueUnit(UnitReference unit) {
         Content content = contentByUnit.remove(unit);
         if (content != null) {
+            omittedEnvelopeCount += content.envelopes().size();
             queue.requeueEnvelopes(content.envelopes());
         }
     }

@@ -111,7 +111,7 @@ public final class UnitCreator {
         strongParents.forEach(parent -> strongParentCreators.set(parent.creator()));
         List<Digest> strongParentDigests =
                 strongParents.stream().map(UnitReference::digest).toList();
-        List<Envelope> envelopes = context.ports().envelopes().takeEnvelopes(round - signing.getLastRound());
+        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round - signing.getLastRound());
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");

@@ -13,7 +13,8 @@ public interface EnvelopeQueue {
     /**
      * Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, in arrival order per gateway.
      *
-     * @param roundCount the rounds since the previous own unit; 1 unless this validator has skipped rounds
+     * @param roundCount the rounds since the previous call; 1 unless this validator has skipped rounds, or has left units
+     *     empty after a block omitted its envelopes
      */
     List<Envelope> takeEnvelopes(long roundCount);
 

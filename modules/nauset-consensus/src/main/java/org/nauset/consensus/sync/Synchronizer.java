@@ -31,8 +31,8 @@ public final class Synchronizer {
     private static final long SNAPSHOT_FALLBACK_MILLIS = 10_000;
 
     /**
-     * A catch-up downloads only snapshots for this long. Then it downloads blocks too, and starts a snapshot at most this
-     * often: one that takes longer than snapshot_interval blocks to arrive never closes the lag by itself.
+     * A catch-up downloads only snapshots for this long. Then it downloads blocks too, and retries a failed snapshot at most
+     * this often: one that takes longer than snapshot_interval blocks to arrive never closes the lag by itself.
      */
     private static final long SNAPSHOT_WAIT_MILLIS = 3000;
 
@@ -63,6 +63,9 @@ public final class Synchronizer {
 
     /** The cluster's height when this validator was last far behind. */
     private long catchUpHeight;
+
+    /** SNAPSHOT_WAIT_MILLIS after this validator found itself far behind; Long.MAX_VALUE while it is not. */
+    private long snapshotDeadlineMillis = Long.MAX_VALUE;
 
     private long behindSinceMillis;
     private long fallbackMillis = Long.MIN_VALUE;
@@ -145,6 +148,9 @@ public final class Synchronizer {
         }
         if (isFarBehind()) {
             catchUpHeight = peerHeights.getClusterHeight();
+            snapshotDeadlineMillis = Math.min(snapshotDeadlineMillis, nowMillis + SNAPSHOT_WAIT_MILLIS);
+        } else {
+            snapshotDeadlineMillis = Long.MAX_VALUE;
         }
         boolean isStalled = nowMillis >= getProgressMillis() + STALL_MILLIS;
         if (isStalled || isFarBehind()) {
@@ -171,6 +177,7 @@ public final class Synchronizer {
     private void installSnapshotIfConfirmed() {
         if (snapshotDownload.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
             backfillHeight = chain.getCertifiedHeight();
+            fallbackMillis = Long.MIN_VALUE;
         }
     }
 
@@ -187,8 +194,8 @@ public final class Synchronizer {
         int snapshotInterval = context.cluster().getParameters().snapshotInterval();
         long nowMillis = context.getNowMillis();
         boolean isSnapshotAhead = reachedHeight > chain.getDecidedHeight() + snapshotInterval + LAG_BLOCKS;
-        boolean needsSnapshot = (isSnapshotAhead && nowMillis < behindSinceMillis + SNAPSHOT_WAIT_MILLIS)
-                || status.firstRetainedHeight() > nextHeight;
+        boolean needsSnapshot =
+                (isSnapshotAhead && nowMillis < snapshotDeadlineMillis) || status.firstRetainedHeight() > nextHeight;
         // A liar that serves blocks fastest is the first candidate, and must not receive every retry.
         boolean isRetryDue = isSnapshotAhead
                 && nowMillis >= fallbackMillis + SNAPSHOT_WAIT_MILLIS

@@ -126,9 +126,13 @@ class ByzantineSourceTest {
                 source.network.send(0, new SnapshotReply(request.requestId(), null, Bytes.EMPTY));
             }
         });
-        // The honest claims arrive after the time in which a catch-up requests only snapshots.
+        // The liar is the only source at first, and so becomes the fastest.
         cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.sender() != 1);
         cluster.startValidator(0);
+        cluster.runFor(4000);
+        // No honest reply arrives in the time in which a catch-up requests only snapshots.
+        cluster.dropDeliveries(delivery -> delivery.sender() != 1
+                && (delivery.message() instanceof BlockReply || delivery.message() instanceof SnapshotReply));
         cluster.runFor(4000);
         cluster.dropDeliveries(delivery -> delivery.sender() != 1 && delivery.message() instanceof BlockReply);
 

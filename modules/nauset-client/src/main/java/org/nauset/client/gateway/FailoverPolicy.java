@@ -28,7 +28,7 @@ final class FailoverPolicy {
     private static final int TOLERATED_LAG_BLOCK_COUNT = 1;
 
     /** Bounds the delay that a false report of a low height can cause. */
-    private static final int MAX_BEHIND_TIMEOUT_COUNT = 3;
+    private static final int MAX_BEHIND_TIMEOUT_COUNT = 2;
 
     private static final int LARGE_BACKLOG_COUNT = 1024;
     /** Small against the shortest timeout. */

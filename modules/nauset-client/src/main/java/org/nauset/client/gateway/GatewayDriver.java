@@ -427,7 +427,7 @@ final class GatewayDriver implements ValidatorLink.Listener {
             if (!links.mayHaveRaced(envelope.sentNanos)) {
                 envelope.link.getHealth().recordInclusion(envelope.sentNanos, nowNanos);
             }
-            envelope.link.getWindow().recordReceipt(nowNanos - envelope.sentNanos);
+            envelope.link.getWindow().recordReceipt();
             failoverPolicy.recordReceipt(envelope, nowNanos);
         }
     }

@@ -21,9 +21,6 @@ final class SendWindow {
     /** Under sustained overload, one envelope in five is then refused once. */
     private static final double GROWTH_PER_RECEIPT = 0.25;
 
-    /** If the validator has refused nothing between an envelope's sending and its receipt. */
-    private static final double FAST_GROWTH_PER_RECEIPT = 2;
-
     private int outstandingCount;
     private double size = Double.POSITIVE_INFINITY;
     private long pauseEndNanos;
@@ -60,10 +57,9 @@ final class SendWindow {
         return outstandingCount;
     }
 
-    /** @param sendNanos when the envelope was sent on this link */
-    void recordReceipt(long sendNanos) {
+    void recordReceipt() {
         pauseCount = 0;
-        size += sendNanos - pauseEndNanos > 0 ? FAST_GROWTH_PER_RECEIPT : GROWTH_PER_RECEIPT;
+        size += GROWTH_PER_RECEIPT;
     }
 
     /**

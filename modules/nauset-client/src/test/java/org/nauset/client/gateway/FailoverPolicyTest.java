@@ -48,7 +48,7 @@ class FailoverPolicyTest implements ValidatorLink.Listener {
         context = cluster.getContext();
         context.getProgress().recordReceiptHeight(2);
         eventLoop = context.selectEventLoop();
-        policy = new FailoverPolicy(context, cluster.getGatewayCredentials(0), System.nanoTime() - 3 * TIMEOUT_NANOS);
+        policy = new FailoverPolicy(context, cluster.getGatewayCredentials(0), System.nanoTime() - 2 * TIMEOUT_NANOS);
         links = callOnEventLoop(() -> IntStream.range(0, 4)
                 .mapToObj(index -> new ValidatorLink(context, cluster.getGatewayCredentials(0), index, eventLoop, this))
                 .toList());
@@ -66,21 +66,21 @@ class FailoverPolicyTest implements ValidatorLink.Listener {
     }
 
     @Test
-    void keepsAValidatorThatLacksTheNewestBlocksForThreeTimeouts() {
+    void keepsAValidatorThatLacksTheNewestBlocksForTwoTimeouts() {
         ValidatorLink link = links.get(3);
 
         FakeCluster.waitUntil(() -> {
-            assertThat(findFailedLink(link, 2 * TIMEOUT_NANOS)).isNull();
+            assertThat(findFailedLink(link, TIMEOUT_NANOS)).isNull();
             return link.getHealth().getHeightQuery().getResult(TIMEOUT_NANOS, System.nanoTime())
                     == HeightQuery.Result.BEHIND;
         });
 
-        assertThat(findFailedLink(link, 3 * TIMEOUT_NANOS - 1)).isNull();
+        assertThat(findFailedLink(link, 2 * TIMEOUT_NANOS - 1)).isNull();
         assertThat(link.getHealth().hasPenalty(System.nanoTime())).isFalse();
         // It serves other gateways, so leaving it uses no mark that another test counts.
         link.getHealth().recordInclusion(System.nanoTime(), System.nanoTime());
         link.getHealth().recordDelivery(System.nanoTime());
-        assertThat(findFailedLink(link, 3 * TIMEOUT_NANOS)).isSameAs(link);
+        assertThat(findFailedLink(link, 2 * TIMEOUT_NANOS)).isSameAs(link);
     }
 
     @Test
@@ -89,7 +89,7 @@ class FailoverPolicyTest implements ValidatorLink.Listener {
                 .forEach(index -> context.getDirectory().getHealth(index).markFaulty(System.nanoTime()));
 
         for (ValidatorLink link : links.subList(0, 2)) {
-            FakeCluster.waitUntil(() -> findFailedLink(link, 2 * TIMEOUT_NANOS) != null);
+            FakeCluster.waitUntil(() -> findFailedLink(link, TIMEOUT_NANOS) != null);
         }
 
         assertThat(links.get(0).getHealth().isFaulty(System.nanoTime())).isTrue();

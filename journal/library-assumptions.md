@@ -44,6 +44,22 @@ library passes the existing one-share tests, so it is another version, and the c
 - Netty's leak detector reports buffers of the gRPC *client* in tests that leave responses unread when a connection ends.
   `EntryReader` did leak that way; see [client-throughput.md](client-throughput.md#unread-messages).
 
+## A crash in ACCP's self-test under emulation
+
+One of about 20 validator starts under QEMU's software emulation (2 CPUs) ended with SIGSEGV in ACCP's HMAC self-test, on
+the thread of `LibraryPreloader`. An emulator fault is the likely cause, but is not proven. No code was changed.
+
+- `HMAC_Update` jumped through `ctx->methods`, whose upper six bytes had been replaced by `0x2f249000`. The context holds
+  two more such values, and the length of the result array was read as `0x2e33` instead of 48.
+- The three values are aligned like JVM class pointers and lie in the JVM's class space or CDS archive, but were stored at
+  unaligned addresses. That suggests stray stores of JVM code into the Java heap: ACCP's HMAC code handles no such pointers.
+- The context is a `byte[]` of one `Mac`, which the native code copies to its stack under a lock (bytecode and disassembly of
+  2.5.0; `hmac.cpp`, upstream). The main thread was blocked. ACCP's constructor itself starts self-tests in the common pool,
+  so they are concurrent without the preloader too. A search of public issues found no matching report.
+- 300 native JVM starts on two loaded cores, with the validator's JVM options, all passed. Each ran `startPreloading`, and
+  `createSigningKey` on the main thread 0 to 400 ms later. That bounds the native rate at about 1% (95% confidence), and
+  does not exclude a rare JVM defect.
+
 ## Envelope chain and attestations
 
 No way was found to make an unsigned instruction final or to split honest validators.

@@ -57,11 +57,15 @@ exec_java() {
   shift 3
   # In the C locale the JVM cannot open a path with a non-ASCII character.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+  # The AOT cache requires the jar order of its training run, and the JVM expands "lib/*" in directory order. As in
+  # ValidatorJvm, the class path is not an argument, because ProcessHandle reads only 4 KiB of a command line.
+  CLASSPATH=$(printf '%s\n' "$library_directory"/*.jar | LC_ALL=C sort | paste -s -d : -)
+  export CLASSPATH
   # NAUSET_JAVA_OPTS is split at white space, without file name expansion.
   set -f
   # shellcheck disable=SC2086
   exec "$JAVA_HOME/bin/java" "@$options_directory/common.options" "${JVM_OPTIONS[@]}" ${NAUSET_JAVA_OPTS:-} \
-    -cp "$library_directory/*" "$main_class" "$@"
+    "$main_class" "$@"
 }
 
 # Usage: exec_nauset LIBRARY_DIRECTORY OPTIONS_DIRECTORY [ARGUMENT...]

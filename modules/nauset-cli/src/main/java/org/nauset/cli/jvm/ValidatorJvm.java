@@ -71,11 +71,15 @@ public final class ValidatorJvm {
                 "-Xmx" + heapMebibytes + "m");
     }
 
-    /** Absolute paths, so that a cache does not depend on the working directory. */
+    /**
+     * Absolute paths, so that a cache does not depend on the working directory. They are sorted bytewise, as by exec_java
+     * in scripts/lib/java.sh, because the JVM ignores a cache that was trained with another order.
+     */
     static List<Path> getClassPath() {
         return Splitter.on(File.pathSeparator)
                 .splitToStream(System.getProperty("java.class.path"))
                 .map(element -> Path.of(element).toAbsolutePath())
+                .sorted()
                 .toList();
     }
 

@@ -2,11 +2,15 @@ package org.nauset.cli.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +95,35 @@ class AotCacheTest {
 
         assertThat(process.getInputStream()).hasContent(locateCache().file().toString());
         assertThat(process.waitFor()).isZero();
+    }
+
+    @Test
+    void passesASortedClassPathFromTheLauncher() throws IOException, InterruptedException {
+        List<Path> sortedJars = new ArrayList<>(jars);
+        for (String name : List.of("z.jar", "a-b.jar", "Z.jar", "a.jar", "aa.jar")) {
+            sortedJars.add(Files.createFile(directory.resolve(name)));
+        }
+        Collections.sort(sortedJars);
+        Path mockJava = Files.createDirectory(directory.resolve("bin")).resolve("java");
+        Files.writeString(mockJava, "#!/bin/sh\nprintenv CLASSPATH\n");
+        Files.setPosixFilePermissions(mockJava, PosixFilePermissions.fromString("rwx------"));
+        ProcessBuilder builder = new ProcessBuilder(
+                "bash", "-c", "source ../../scripts/lib/java.sh; exec_java \"$0\" Main \"$0\"", directory.toString());
+        builder.environment().put("JAVA_HOME", directory.toString());
+        Process process = builder.start();
+
+        assertThat(process.getInputStream()).hasContent(Joiner.on(':').join(sortedJars));
+        assertThat(process.waitFor()).isZero();
+    }
+
+    @Test
+    void passesASortedClassPathToTheTrainingRun() {
+        ProcessBuilder builder = ValidatorJvm.createTrainingProcessBuilder(
+                directory.resolve("output.aot"), "Main", List.of(), directory.resolve("training.log"));
+
+        assertThat(Splitter.on(':').splitToList(builder.environment().getOrDefault("CLASSPATH", "")))
+                .hasSizeGreaterThan(1)
+                .isSorted();
     }
 
     private AotCache locateCache() {

@@ -64,6 +64,8 @@ public final class OwnEnvelopes {
     public void requeueUnit(UnitReference unit) {
         Content content = contentByUnit.remove(unit);
         if (content != null) {
+            // An earlier unit is still open if a snapshot has skipped its block.
+            requeueBelow(unit.round());
             omittedEnvelopeCount += content.envelopes().size();
             queue.requeueEnvelopes(content.envelopes());
         }

@@ -63,6 +63,13 @@ class SeededRunTest {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
+    /** A snapshot skips the block of one own unit, and a later block omits the envelopes of another. */
+    @Test
+    void seedThatRequeuedUnitsOutOfOrderPasses() {
+        assertThat(runSeeds(9_054_558, 9_054_558, WITH_FAULTS).getCount("requeued_envelopes"))
+                .isPositive();
+    }
+
     @Test
     void runWithoutFaultsNeverRecovers() {
         Coverage coverage = runSeeds(1, 10, new SeededRun.Options(0, false, null));

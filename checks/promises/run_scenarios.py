@@ -1,5 +1,6 @@
 """Runs the scenarios in scenarios/promises on real processes and checks their records."""
 
+import gzip
 import json
 import random
 import subprocess
@@ -35,6 +36,16 @@ def vary_scenario(scenario, seed):
     return scenario | {"seed": seed}
 
 
+def count_requeued_envelopes(output_directory):
+    """Returns the sum over the validator processes that ran at the end of the load."""
+    return sum(
+        round(float(line.split()[1]))
+        for metrics_file in output_directory.glob("validators/*/metrics-load-end.txt.gz")
+        for line in gzip.decompress(metrics_file.read_bytes()).decode().splitlines()
+        if line.startswith("nauset_envelopes_requeued_total ")
+    )
+
+
 def run_scenario(name, seed, output_directory, base_port, checks_latency):
     """Returns the verdict. A failure of the lab's own check is a further violation."""
     scenario_file = output_directory / "scenario.json"
@@ -55,4 +66,9 @@ def run_scenario(name, seed, output_directory, base_port, checks_latency):
         verdict["violations"]["coverage"] = "nothing was refused, so the scenario caused no overload"
     if name == "fairness" and LIGHT_MEMBER in verdict["refused_members"]:
         verdict["violations"]["fair_share"] = f"member={LIGHT_MEMBER} was refused within its share"
+    if name == "batches":
+        # Its gc_depth outlasts every partition, so the batch limit is the only cause of requeueing.
+        verdict["requeued_count"] = count_requeued_envelopes(output_directory)
+        if verdict["requeued_count"] == 0:
+            verdict["violations"]["coverage"] = "requeued_count=0, so no block reached the batch limit"
     return verdict

@@ -132,7 +132,7 @@ final class FailoverPolicy {
         long recentNanos = nowNanos - (isRefusing ? timeoutNanos * 3 / 2 : timeoutNanos / 2);
         boolean servesNobody = !health.hasIncludedSince(recentNanos)
                 || (suspect.equals(source) && !health.hasDeliveredSince(recentNanos));
-        if (isOvertaken && confirmFault(suspect, servesNobody, isRefusing, nowNanos)) {
+        if (isOvertaken && confirmFault(suspect, servesNobody, nowNanos)) {
             return suspect;
         }
         // Moving refused envelopes around does not relieve an overloaded cluster, so they get the lower rate.
@@ -145,7 +145,7 @@ final class FailoverPolicy {
         boolean isLateInBlocks = !isRefusing
                 && !history.isResuming(nowNanos)
                 && history.countBlocksSince(envelope.attemptNanos) >= LATE_BLOCK_COUNT;
-        return isLateInBlocks && confirmFault(suspect, includesNothing, isRefusing, nowNanos) ? suspect : null;
+        return isLateInBlocks && confirmFault(suspect, includesNothing, nowNanos) ? suspect : null;
     }
 
     /**
@@ -173,12 +173,11 @@ final class FailoverPolicy {
     }
 
     /** Marks the validator faulty if it serves nobody, and returns whether it is marked. */
-    private boolean confirmFault(ValidatorLink suspect, boolean servesNobody, boolean isRefusing, long nowNanos) {
-        // Avoiding more than f would concentrate an overload on the rest. Without an overload, the marks of honest
-        // validators that have paused must not use up those that f censors need.
-        int maxFaultyCount = (isRefusing ? 1 : 2) * context.getGenesis().getFaultBound();
+    private boolean confirmFault(ValidatorLink suspect, boolean servesNobody, long nowNanos) {
+        // At most f validators are faulty. Avoiding more would concentrate an overload on the rest.
         if (servesNobody
-                && context.getDirectory().countFaulty(nowNanos) < maxFaultyCount
+                && context.getDirectory().countFaulty(nowNanos)
+                        < context.getGenesis().getFaultBound()
                 && suspect.getHealth().markFaulty(nowNanos)) {
             LOGGER.info(
                     "Avoiding validatorIndex={}: its receipts are late while the cluster makes progress",

@@ -84,9 +84,8 @@ class FailoverPolicyTest implements ValidatorLink.Listener {
     }
 
     @Test
-    void marksCurrentValidatorsUpToTwiceTheFaultBound() {
-        List.of(4, 5, 6)
-                .forEach(index -> context.getDirectory().getHealth(index).markFaulty(System.nanoTime()));
+    void marksCurrentValidatorsUpToTheFaultBound() {
+        context.getDirectory().getHealth(4).markFaulty(System.nanoTime());
 
         for (ValidatorLink link : links.subList(0, 2)) {
             FakeCluster.waitUntil(() -> findFailedLink(link, TIMEOUT_NANOS) != null);

@@ -64,7 +64,7 @@ public final class OwnEnvelopes {
     public void requeueUnit(UnitReference unit) {
         Content content = contentByUnit.remove(unit);
         if (content != null) {
-            // An earlier unit is still open if a snapshot has skipped its block.
+            // An earlier unit is still open if no later unit has linked it, or a snapshot has skipped its block.
             requeueBelow(unit.round());
             omittedEnvelopeCount += content.envelopes().size();
             queue.requeueEnvelopes(content.envelopes());

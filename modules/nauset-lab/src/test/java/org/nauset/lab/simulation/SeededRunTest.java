@@ -63,7 +63,7 @@ class SeededRunTest {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
-    /** A snapshot skips the block of one own unit, and a later block omits the envelopes of another. */
+    /** A block omits the envelopes of an own unit while an earlier own unit is still open. */
     @Test
     void seedThatRequeuedUnitsOutOfOrderPasses() {
         assertThat(runSeeds(9_054_558, 9_054_558, WITH_FAULTS).getCount("requeued_envelopes"))

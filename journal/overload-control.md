@@ -101,7 +101,7 @@ to spare a cold start; probably iterations full of refusals counted as idle and 
 - The signature budget can refuse in a cold start, while a check takes many times longer.
 - In a cluster that is short of CPU, light members share the slower rounds.
 - Once active, the round controller cannot tell overload from faults that hold rounds at 290 to 380 ms. It then keeps units
-  small, as the latency rule does above 2.2 s.
+  small, as the latency rule does above 2.2 s. A [floor](budget-floor.md) now limits that.
 - A gateway with fewer than 64 open envelopes limits itself when its home validator refuses, instead of moving.
 - A validator that returns from catch-up reports a very long latency, so its units start small and need seconds to grow.
 - The quorum sets the pace, so a validator that is much slower than the median still falls behind.

@@ -41,7 +41,11 @@ public final class HeightHistory {
 
     /** @param reportedHeight of a verified checkpoint, or at most {@link #getHighestHeight} */
     public synchronized void recordHeight(int validatorIndex, long reportedHeight, long nowNanos) {
-        heightsByValidator.merge(validatorIndex, reportedHeight, Math::max);
+        Long previousHeight = heightsByValidator.get(validatorIndex);
+        if (previousHeight != null && reportedHeight <= previousHeight) {
+            return;
+        }
+        heightsByValidator.put(validatorIndex, reportedHeight);
         highestHeight = Math.max(highestHeight, reportedHeight);
         if (heightsByValidator.size() <= faultBound) {
             return;

@@ -52,7 +52,10 @@ public final class ProgressMonitor {
     }
 
     public void recordReceiptHeight(long height) {
-        receiptHeight.accumulateAndGet(height, Math::max);
+        // All event loops report each block many times, and only the first report needs a write.
+        if (height > receiptHeight.get()) {
+            receiptHeight.accumulateAndGet(height, Math::max);
+        }
     }
 
     /** Records a receipt for an envelope that was first sent at sendNanos. Returns true if it ends a stall. */

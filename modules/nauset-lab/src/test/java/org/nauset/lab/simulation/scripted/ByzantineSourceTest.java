@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,10 +53,8 @@ class ByzantineSourceTest {
         ByzantinePeer source = cluster.getByzantinePeer(1);
         BlockArchive archive = cluster.getProcess(2).getArchive();
         List<PeerMessage> requests = new ArrayList<>();
-        source.setResponder((peer, message) -> {
-            if (message instanceof PeerStatus) {
-                source.network.send(peer, new PeerStatus(1_000_000, 1_000_000, 1, 0, new BitSet()));
-            } else if (peer == 0 && message instanceof BlockRequest request) {
+        claimFalseHeight(source, (peer, message) -> {
+            if (peer == 0 && message instanceof BlockRequest request) {
                 requests.add(request);
                 CertifiedBlock block =
                         archive.readBlock(request.firstHeight() + (lie == SourceLie.OTHER_HEIGHT ? 1 : 0));
@@ -112,10 +111,8 @@ class ByzantineSourceTest {
         ByzantinePeer source = cluster.getByzantinePeer(1);
         BlockArchive archive = cluster.getProcess(2).getArchive();
         List<PeerMessage> requests = new ArrayList<>();
-        source.setResponder((peer, message) -> {
-            if (message instanceof PeerStatus) {
-                source.network.send(peer, new PeerStatus(1_000_000, 1_000_000, 1, 0, new BitSet()));
-            } else if (peer == 0 && message instanceof BlockRequest request) {
+        claimFalseHeight(source, (peer, message) -> {
+            if (peer == 0 && message instanceof BlockRequest request) {
                 CertifiedBlock block = archive.readBlock(request.firstHeight());
                 if (block != null) {
                     BlockReply.Part part = new BlockReply.Part(block.checkpoint(), block.batch(), 0, block.entries());
@@ -142,6 +139,17 @@ class ByzantineSourceTest {
 
         assertThat(requests).isNotEmpty();
         assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
+    }
+
+    /** Answers every status with a height far ahead, and passes all other messages to responder. */
+    private static void claimFalseHeight(ByzantinePeer source, BiConsumer<Integer, PeerMessage> responder) {
+        source.setResponder((peer, message) -> {
+            if (message instanceof PeerStatus) {
+                source.network.send(peer, new PeerStatus(1_000_000, 1_000_000, 1, 0, new BitSet()));
+            } else {
+                responder.accept(peer, message);
+            }
+        });
     }
 
     private static BlockReply.Part falsifyBlock(CertifiedBlock block, SourceLie lie, Digest gatewayId) {

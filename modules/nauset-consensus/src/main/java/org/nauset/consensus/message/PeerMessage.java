@@ -30,7 +30,7 @@ public sealed interface PeerMessage
     /** Synchronization replies are cut at this size. */
     int SYNC_REPLY_BYTES = 2 << 20;
 
-    /** The ordinal is the encoded type byte, so new types are appended. */
+    /** The ordinal is the encoded type byte, so new types are appended. A released type's body never changes. */
     @SuppressWarnings("ImmutableEnumChecker") // The readers are stateless.
     enum Type {
         UNIT(UnitMessage::read, false),
@@ -54,10 +54,20 @@ public sealed interface PeerMessage
 
         private final Function<ByteReader, PeerMessage> bodyReader;
         private final boolean isBulk;
+        private final PeerVersion firstVersion;
 
         Type(Function<ByteReader, PeerMessage> bodyReader, boolean isBulk) {
+            this(bodyReader, isBulk, PeerVersion.V1);
+        }
+
+        Type(Function<ByteReader, PeerMessage> bodyReader, boolean isBulk, PeerVersion firstVersion) {
             this.bodyReader = bodyReader;
             this.isBulk = isBulk;
+            this.firstVersion = firstVersion;
+        }
+
+        public PeerVersion getFirstVersion() {
+            return firstVersion;
         }
 
         /** True if the message travels on the bulk lane, a separate connection that cannot delay units. */

@@ -1,6 +1,7 @@
 package org.nauset.consensus.port;
 
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
@@ -23,6 +24,12 @@ public interface PeerNetwork {
 
     /** Sends to every other validator. */
     void broadcast(PeerMessage message);
+
+    /**
+     * The version of the newest live connection to peerIndex, or V1 before the first. A message of a type that it does not
+     * support is dropped for that peer, also from a broadcast.
+     */
+    PeerVersion getPeerVersion(int peerIndex);
 
     /** The bytes that can still be queued on the live lane to peerIndex; 0 while the link is down. */
     long getSendCapacityBytes(int peerIndex);

@@ -6,19 +6,18 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
-import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.protocol.encoding.Bytes;
 
 /** Passes each outgoing message through the active lies, and never exposes or cuts off a colluder. */
-final class LyingNetwork implements PeerNetwork {
+final class LyingNetwork extends ForwardingPeerNetwork {
     private final LieContext context;
     private final Supplier<List<Lie>> activeLies;
-    private final PeerNetwork network;
 
     LyingNetwork(LieContext context, Supplier<List<Lie>> activeLies) {
+        super(context.ports().network());
         this.context = context;
         this.activeLies = activeLies;
-        network = context.ports().network();
     }
 
     @Override
@@ -49,11 +48,6 @@ final class LyingNetwork implements PeerNetwork {
         } else {
             unchangedPeers.stream().forEach(peer -> network.send(peer, message));
         }
-    }
-
-    @Override
-    public long getSendCapacityBytes(int peerIndex) {
-        return network.getSendCapacityBytes(peerIndex);
     }
 
     @Override

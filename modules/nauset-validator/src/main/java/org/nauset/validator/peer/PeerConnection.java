@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
@@ -76,6 +77,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     boolean isDialed() {
         return dialingLink != null;
+    }
+
+    /** Valid after the TLS handshake. */
+    PeerVersion getPeerVersion() {
+        return PeerTls.getNegotiatedVersion(getChannel().pipeline().get(SslHandler.class));
     }
 
     boolean isEstablished() {

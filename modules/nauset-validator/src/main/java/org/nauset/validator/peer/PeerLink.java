@@ -3,6 +3,7 @@ package org.nauset.validator.peer;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.PeerVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class PeerLink {
     private final int maxFrameBytes;
 
     private volatile @Nullable PeerConnection connection;
+    private volatile PeerVersion peerVersion = PeerVersion.V1;
     private volatile long replyDeadlineNanos = System.nanoTime();
     private volatile long pausedUntilNanos = System.nanoTime();
     private @Nullable PeerConnection dialedConnection;
@@ -74,6 +76,10 @@ final class PeerLink {
     @Nullable
     PeerConnection getConnection() {
         return connection;
+    }
+
+    PeerVersion getPeerVersion() {
+        return peerVersion;
     }
 
     /** Returns false if the frame was dropped. The bulk lane connects on demand and holds the frame meanwhile. */
@@ -142,6 +148,7 @@ final class PeerLink {
             dialedConnection.closeConnection("the peer dialed first");
             dialedConnection = null;
         }
+        peerVersion = candidate.getPeerVersion();
         connection = candidate;
         connectedNanos = nowNanos;
         if (previous != null) {

@@ -1,19 +1,25 @@
 package org.nauset.validator.peer;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.protocol.tls.TlsIdentity;
 
 /** Creates the handlers for mutual TLS 1.3 between validators. Thread-safe. */
 final class PeerTls {
+    private static final List<PeerVersion> VERSIONS_NEWEST_FIRST =
+            List.of(PeerVersion.values()).reversed();
+
     private final SslContext serverContext;
     private final SslContext clientContext;
     private final Executor handshakeExecutor;
@@ -40,6 +46,18 @@ final class PeerTls {
         return handler;
     }
 
+    /** ALPN negotiates the version, because release 0.1.0 rejects a longer Hello. That release offers no protocol. */
+    static PeerVersion getNegotiatedVersion(SslHandler handler) {
+        return VERSIONS_NEWEST_FIRST.stream()
+                .filter(version -> formatProtocolName(version).equals(handler.applicationProtocol()))
+                .findFirst()
+                .orElse(PeerVersion.V1);
+    }
+
+    private static String formatProtocolName(PeerVersion version) {
+        return "nauset-peer/" + version.name().toLowerCase(Locale.ROOT);
+    }
+
     private static SslContext buildContext(SslContextBuilder builder, X509ExtendedTrustManager trustManager) {
         try {
             return builder.trustManager(trustManager)
@@ -47,6 +65,13 @@ final class PeerTls {
                     .sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
                     .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+                    .applicationProtocolConfig(new ApplicationProtocolConfig(
+                            ApplicationProtocolConfig.Protocol.ALPN,
+                            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                            VERSIONS_NEWEST_FIRST.stream()
+                                    .map(PeerTls::formatProtocolName)
+                                    .toList()))
                     // No dialer resumes a session.
                     .sessionCacheSize(1)
                     .build();

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.encoding.Bytes;
@@ -92,6 +93,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         for (PeerLink link : getLinks(lane).values()) {
             enqueueFrame(link, message.getType(), frame);
         }
+    }
+
+    @Override
+    public PeerVersion getPeerVersion(int peerIndex) {
+        return getLink(peerIndex, Lane.LIVE).getPeerVersion();
     }
 
     @Override
@@ -190,6 +196,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
 
     private void enqueueFrame(PeerLink link, PeerMessage.Type type, SendBudget.SharedFrame frame) {
+        if (!getPeerVersion(link.peerIndex).supportsType(type)) {
+            return;
+        }
         if (type == PeerMessage.Type.BLOCK_REQUEST || type == PeerMessage.Type.SNAPSHOT_REQUEST) {
             link.expectReply();
         } else if (type.isBulk()) {

@@ -7,10 +7,10 @@ import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.Clock;
+import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.validator.monitoring.LatencyHistograms;
 
@@ -18,11 +18,10 @@ import org.nauset.validator.monitoring.LatencyHistograms;
  * Splits the life of each own unit into stages by watching the core's output: creation to broadcast, broadcast to the
  * checkpoint share for its block, and that share to the checkpoint. Runs on the consensus thread.
  */
-final class StageTimer implements PeerNetwork {
+final class StageTimer extends ForwardingPeerNetwork {
     /** Units that are never ordered are forgotten after this many later ones. */
     private static final int MAX_TRACKED_UNITS = 1024;
 
-    private final PeerNetwork network;
     private final Clock clock;
     private final int validatorIndex;
     private final LatencyHistograms histograms;
@@ -30,7 +29,7 @@ final class StageTimer implements PeerNetwork {
     private final NavigableMap<Long, Long> shareMillisByHeight = new TreeMap<>();
 
     StageTimer(PeerNetwork network, Clock clock, int validatorIndex, LatencyHistograms histograms) {
-        this.network = network;
+        super(network);
         this.clock = clock;
         this.validatorIndex = validatorIndex;
         this.histograms = histograms;
@@ -67,20 +66,5 @@ final class StageTimer implements PeerNetwork {
                     .unitBroadcast()
                     .record(Math.max(0, clock.getWallMillis() - header.timestampMillis()), TimeUnit.MILLISECONDS);
         }
-    }
-
-    @Override
-    public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
-        network.sendEncoded(peerIndex, message, encoded);
-    }
-
-    @Override
-    public long getSendCapacityBytes(int peerIndex) {
-        return network.getSendCapacityBytes(peerIndex);
-    }
-
-    @Override
-    public void mutePeer(int peerIndex) {
-        network.mutePeer(peerIndex);
     }
 }

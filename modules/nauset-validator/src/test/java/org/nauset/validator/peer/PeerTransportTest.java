@@ -12,11 +12,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
@@ -59,6 +63,32 @@ class PeerTransportTest {
         assertThat(sender.transport.getStatistics(1).getFlushCount() - previousFlushCount)
                 .isBetween(1L, 20L);
         assertThat(sender.transport.getSendQueueBytes()).isZero();
+    }
+
+    @Test
+    void negotiatesNewestVersionAtBothEnds() {
+        Node listener = cluster.startNode(0);
+        Node dialer = startDialOnlyNode(1);
+        TransportCluster.waitUntilLinked(listener, 0, dialer, 1);
+
+        assertThat(listener.transport.getPeerVersion(1)).isEqualTo(PeerVersion.NEWEST);
+        assertThat(dialer.transport.getPeerVersion(0)).isEqualTo(PeerVersion.NEWEST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({",V1", "nauset-peer/v1,V1", "nauset-peer/v99 nauset-peer/v2 nauset-peer/v1,V2"})
+    void selectsNewestVersionThatDialerOffers(String offeredProtocols, PeerVersion expectedVersion) throws Exception {
+        Node node = cluster.startNode(0);
+        SSLSocket socket = cluster.openSocket(1, cluster.addresses.get(0));
+        if (offeredProtocols != null) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setApplicationProtocols(offeredProtocols.split(" ", -1));
+            socket.setSSLParameters(parameters);
+        }
+        cluster.exchangeHello(socket, Lane.LIVE);
+
+        assertThat(node.transport.isConnected(1)).isTrue();
+        assertThat(node.transport.getPeerVersion(1)).isEqualTo(expectedVersion);
     }
 
     @Test

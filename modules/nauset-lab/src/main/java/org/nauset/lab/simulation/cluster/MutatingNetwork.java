@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.SeededRandom;
@@ -27,12 +28,11 @@ import org.nauset.protocol.unit.UnitReference;
  * Makes a liar fuzz its peers. Beside its own messages it sends mutations that still decode, and replays of what it has
  * sent or received. It also replaces some of its units with validly signed mutations.
  */
-final class MutatingNetwork implements PeerNetwork {
+final class MutatingNetwork extends ForwardingPeerNetwork {
     private static final int MAX_RECORDED_MESSAGES = 256;
     private static final int MAX_MUTATED_FRAME_BYTES = 64 << 10;
     private static final long[] EXTREME_VALUES = {0, 1, Integer.MAX_VALUE, ByteReader.MAX_COUNTER, Long.MAX_VALUE, -1};
 
-    private final PeerNetwork network;
     private final SimulationContext context;
     private final ClusterKeys keys;
     private final int ownIndex;
@@ -47,7 +47,7 @@ final class MutatingNetwork implements PeerNetwork {
             ClusterKeys keys,
             int ownIndex,
             double mutationProbability) {
-        this.network = network;
+        super(network);
         this.context = context;
         this.keys = keys;
         this.ownIndex = ownIndex;
@@ -88,16 +88,6 @@ final class MutatingNetwork implements PeerNetwork {
         IntStream.range(0, keys.getGenesis().getValidatorCount())
                 .filter(peer -> peer != ownIndex)
                 .forEach(peer -> send(peer, message));
-    }
-
-    @Override
-    public long getSendCapacityBytes(int peerIndex) {
-        return network.getSendCapacityBytes(peerIndex);
-    }
-
-    @Override
-    public void mutePeer(int peerIndex) {
-        network.mutePeer(peerIndex);
     }
 
     /** Changes any bytes, or adds a weak parent that does not exist. */

@@ -14,6 +14,7 @@ import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
@@ -79,22 +80,17 @@ final class ProcessMonitor {
     PeerNetwork observeNetwork(PeerNetwork network) {
         return !validator.isHonest()
                 ? network
-                : new PeerNetwork() {
+                : new ForwardingPeerNetwork(network) {
                     @Override
                     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
                         checkSentMessage(message);
-                        network.sendEncoded(peerIndex, message, encoded);
+                        super.sendEncoded(peerIndex, message, encoded);
                     }
 
                     @Override
                     public void broadcast(PeerMessage message) {
                         checkSentMessage(message);
-                        network.broadcast(message);
-                    }
-
-                    @Override
-                    public long getSendCapacityBytes(int peerIndex) {
-                        return network.getSendCapacityBytes(peerIndex);
+                        super.broadcast(message);
                     }
 
                     @Override
@@ -102,7 +98,7 @@ final class ProcessMonitor {
                         checkCondition(
                                 !cluster.isHonest(peerIndex), "no_honest_muting", () -> "muted validator=" + peerIndex);
                         context.recordEvent("mutings", index);
-                        network.mutePeer(peerIndex);
+                        super.mutePeer(peerIndex);
                     }
                 };
     }

@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.network;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.simulation.engine.InvariantViolation;
@@ -42,6 +44,7 @@ public final class SimulatedNetwork {
     private final int validatorCount;
     private final Link[][] links;
     private final @Nullable NetworkEndpoint[] endpoints;
+    private final PeerVersion[] peerVersions;
     private double lossProbability;
 
     /** @param isHonest a malformed frame from a sender that satisfies this is a violation */
@@ -58,6 +61,8 @@ public final class SimulatedNetwork {
         validatorCount = clusterContext.getGenesis().getValidatorCount();
         links = new Link[validatorCount][validatorCount];
         endpoints = new NetworkEndpoint[validatorCount];
+        peerVersions = new PeerVersion[validatorCount];
+        Arrays.fill(peerVersions, PeerVersion.NEWEST);
         for (int sender = 0; sender < validatorCount; sender++) {
             for (int recipient = 0; recipient < validatorCount; recipient++) {
                 links[sender][recipient] = new Link(
@@ -75,15 +80,26 @@ public final class SimulatedNetwork {
                 if (peerIndex == sender) {
                     throw new IllegalArgumentException("peerIndex=" + peerIndex + " is the sender");
                 }
-                sendFrame(sender, peerIndex, new Frame(message, encoded));
+                if (getPeerVersion(peerIndex).supportsType(message.getType())) {
+                    sendFrame(sender, peerIndex, new Frame(message, encoded));
+                }
             }
 
             @Override
             public void broadcast(PeerMessage message) {
                 Frame frame = new Frame(message, message.encode());
                 for (int recipient = 0; recipient < validatorCount; recipient++) {
-                    sendFrame(sender, recipient, frame);
+                    if (getPeerVersion(recipient).supportsType(message.getType())) {
+                        sendFrame(sender, recipient, frame);
+                    }
                 }
+            }
+
+            @Override
+            public PeerVersion getPeerVersion(int peerIndex) {
+                return peerVersions[sender].compareTo(peerVersions[peerIndex]) < 0
+                        ? peerVersions[sender]
+                        : peerVersions[peerIndex];
             }
 
             @Override
@@ -99,6 +115,11 @@ public final class SimulatedNetwork {
                 truncateLink(peerIndex, sender, false);
             }
         };
+    }
+
+    /** Limits the validator's connections to the message types of version, as if it ran an older release. */
+    public void setPeerVersion(int validatorIndex, PeerVersion version) {
+        peerVersions[validatorIndex] = version;
     }
 
     public void attachEndpoint(int validatorIndex, NetworkEndpoint endpoint) {

@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.nauset.client.internal.transport.ValidatorConnection;
 
 /** Measures the round trip to each validator, one at a time, over a connection that lasts only for that. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each step handles its own failure.

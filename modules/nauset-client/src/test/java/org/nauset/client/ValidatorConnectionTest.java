@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
+import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.NausetGrpc;

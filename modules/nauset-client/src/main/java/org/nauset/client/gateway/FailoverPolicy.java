@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
-import org.nauset.client.routing.HeightHistory;
-import org.nauset.client.routing.HeightQuery;
-import org.nauset.client.routing.ValidatorHealth;
+import org.nauset.client.internal.routing.HeightHistory;
+import org.nauset.client.internal.routing.HeightQuery;
+import org.nauset.client.internal.routing.ValidatorHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
-import org.nauset.client.routing.Backoff;
+import org.nauset.client.internal.routing.Backoff;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.ValidatorStatus;
 

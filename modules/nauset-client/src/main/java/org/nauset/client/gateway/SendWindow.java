@@ -1,7 +1,7 @@
 package org.nauset.client.gateway;
 
 import java.util.concurrent.TimeUnit;
-import org.nauset.client.routing.Backoff;
+import org.nauset.client.internal.routing.Backoff;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
-import org.nauset.client.routing.Penalty;
-import org.nauset.client.routing.ValidatorHealth;
+import org.nauset.client.internal.routing.Penalty;
+import org.nauset.client.internal.routing.ValidatorHealth;
 
 /** Chooses validators for one gateway, from the process's shared knowledge and the gateway's own failures. */
 final class ValidatorSelector {

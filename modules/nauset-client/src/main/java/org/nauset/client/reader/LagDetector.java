@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
-import org.nauset.client.ValidatorConnection;
+import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.BlockHeader;
 

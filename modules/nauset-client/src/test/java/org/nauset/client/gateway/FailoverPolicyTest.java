@@ -17,7 +17,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
-import org.nauset.client.routing.HeightQuery;
+import org.nauset.client.internal.routing.HeightQuery;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
-import org.nauset.client.routing.ValidatorHealth;
+import org.nauset.client.internal.routing.ValidatorHealth;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;

@@ -1,9 +1,10 @@
-package org.nauset.client;
+package org.nauset.client.internal.transport;
 
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.ErrorCode;
 

@@ -1,4 +1,4 @@
-package org.nauset.client;
+package org.nauset.client.internal.transport;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -17,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
@@ -39,7 +41,7 @@ public final class ValidatorConnection implements AutoCloseable {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final Set<ClientCall<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
 
-    ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token, Runnable closeListener) {
+    public ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token, Runnable closeListener) {
         this.validatorIndex = validatorIndex;
         this.channel = channel;
         this.token = token;

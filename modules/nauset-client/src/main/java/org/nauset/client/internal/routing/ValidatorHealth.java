@@ -1,4 +1,4 @@
-package org.nauset.client.routing;
+package org.nauset.client.internal.routing;
 
 import java.time.Duration;
 import java.util.BitSet;

@@ -1,4 +1,4 @@
-package org.nauset.client.routing;
+package org.nauset.client.internal.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,35 @@
+package org.nauset.client.internal.transport;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.ThreadFactory;
+
+/** Detects a blocking call on one of the library's own threads, which would wait for that same thread. */
+public final class CallbackGuard {
+    private static final class LibraryThread extends FastThreadLocalThread {
+        LibraryThread(Runnable task, String name) {
+            super(task, name);
+        }
+    }
+
+    private CallbackGuard() {}
+
+    /** @throws IllegalStateException if the caller is a receipt listener or a dependent of one of the library's futures */
+    public static void checkMayBlock(String operation) {
+        Thread thread = Thread.currentThread();
+        if (thread instanceof LibraryThread) {
+            throw new IllegalStateException(operation + " blocks, and would deadlock in a callback on thread="
+                    + thread.getName() + "; call it from an application thread");
+        }
+    }
+
+    /** The threads are daemons. */
+    static ThreadFactory createThreadFactory(String poolName) {
+        return new DefaultThreadFactory(poolName, true) {
+            @Override
+            protected Thread newThread(Runnable task, String name) {
+                return new LibraryThread(task, name);
+            }
+        };
+    }
+}

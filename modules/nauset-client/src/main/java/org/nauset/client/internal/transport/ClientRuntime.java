@@ -1,0 +1,127 @@
+package org.nauset.client.internal.transport;
+
+import com.google.common.net.InetAddresses;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.protocol.tls.ValidatorTrustManager;
+
+/** The threads and the TLS configuration of a process. It learns nothing about validators. Thread-safe. */
+public final class ClientRuntime implements AutoCloseable {
+    /** Covers 40 MB/s at a round trip of 100 ms. A fixed window also disables gRPC's bandwidth-probing pings. */
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+
+    /** Together they sign and verify faster than the event loop of one gateway sends. They start on first use. */
+    private static final int WORKER_THREAD_COUNT = 4;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+    private final Genesis genesis;
+    private final SigningContext signingContext;
+    private final List<NetworkAddress> addresses;
+    private final Map<Integer, SslContext> tlsContexts = new ConcurrentHashMap<>();
+    private final EventLoopGroup eventLoops;
+    private final ExecutorService handshakeExecutor;
+    /** Separate from the handshakes, so that a mass failover delays no receipt. */
+    private final ExecutorService pairingExecutor = createExecutor(2, "nauset-client-pairing");
+
+    private final ExecutorService workerExecutor = createExecutor(WORKER_THREAD_COUNT, "nauset-client-worker");
+
+    /** @param addresses the client addresses, by validator index */
+    public ClientRuntime(
+            Genesis genesis, SigningContext signingContext, List<NetworkAddress> addresses, int threadCount) {
+        this.genesis = genesis;
+        this.signingContext = signingContext;
+        this.addresses = List.copyOf(addresses);
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                CallbackGuard.createThreadFactory("nauset-client-io"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        handshakeExecutor = createExecutor(Math.max(2, threadCount), "nauset-client-tls");
+    }
+
+    public EventLoop selectEventLoop() {
+        return eventLoops.next();
+    }
+
+    public Executor getPairingExecutor() {
+        return pairingExecutor;
+    }
+
+    public Executor getWorkerExecutor() {
+        return workerExecutor;
+    }
+
+    /** Does not block. All of the channel's I/O and callbacks run on eventLoop. */
+    public ManagedChannel openChannel(int validatorIndex, EventLoop eventLoop) {
+        NetworkAddress address = addresses.get(validatorIndex);
+        NettyChannelBuilder builder = InetAddresses.isInetAddress(address.host())
+                ? NettyChannelBuilder.forAddress(address.resolveAddress())
+                : NettyChannelBuilder.forAddress(address.host(), address.port());
+        return builder.eventLoopGroup(eventLoop)
+                .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .executor(eventLoop)
+                .offloadExecutor(handshakeExecutor)
+                .sslContext(tlsContexts.computeIfAbsent(validatorIndex, this::createTlsContext))
+                .overrideAuthority(TlsIdentity.getServerName(validatorIndex))
+                .disableRetry()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(ApiMessages.MAX_MESSAGE_BYTES)
+                .keepAliveTime(2L * ApiMessages.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .build();
+    }
+
+    @Override
+    public void close() {
+        // The quiet period lets the closed connections' last callbacks run.
+        eventLoops.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+        handshakeExecutor.shutdown();
+        pairingExecutor.shutdown();
+        workerExecutor.shutdownNow();
+    }
+
+    private static ExecutorService createExecutor(int threadCount, String poolName) {
+        return Executors.newFixedThreadPool(threadCount, CallbackGuard.createThreadFactory(poolName));
+    }
+
+    private SslContext createTlsContext(int validatorIndex) {
+        try {
+            SslContext context = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.OPENSSL)
+                    .protocols("TLSv1.3")
+                    .trustManager(ValidatorTrustManager.createForValidator(genesis, signingContext, validatorIndex))
+                    .build();
+            // Independent clients share this object, and must not resume one another's sessions.
+            ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+            return context;
+        } catch (SSLException exception) {
+            throw new IllegalStateException("cannot create a TLS 1.3 client context", exception);
+        }
+    }
+}

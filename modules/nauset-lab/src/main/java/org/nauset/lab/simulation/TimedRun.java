@@ -4,13 +4,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +16,6 @@ import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.ParentOverride;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.Network;
 import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
@@ -32,6 +27,7 @@ import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.lab.simulation.network.DelayModel;
+import org.nauset.lab.simulation.network.SimulatedNetwork;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
@@ -40,14 +36,15 @@ import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.storage.StoreSettings;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
 /** Measures latency on a wide-area profile, to compare protocol variants. */
 final class TimedRun {
     private static final long DRAIN_MICROS = 20 * EventScheduler.MICROS_PER_SECOND;
     private static final long ARRIVAL_INTERVAL_MICROS = 2_000;
-    private static final long MEAN_PAUSE_INTERVAL_MICROS = 2 * EventScheduler.MICROS_PER_SECOND;
-    private static final int CONFLICTING_UNIT_COUNT = 1_000;
+    /** The onset figures cover this time from the start of the faults, and the settled figures the rest. */
+    private static final long ONSET_MICROS = 2 * EventScheduler.MICROS_PER_SECOND;
 
     @Option(names = "--profile", required = true, description = "atlantic or global.")
     private String profile = "";
@@ -58,34 +55,25 @@ final class TimedRun {
     @Option(names = "--warmup-seconds", description = "Simulated seconds before that (default: ${DEFAULT-VALUE}).")
     private int warmupSeconds = 3;
 
-    @Option(names = "--crashed", description = "How many validators are killed.")
-    private int crashedCount;
+    @ArgGroup(exclusive = false, heading = "Faults in timed mode:%n")
+    private TimedFaults faults = new TimedFaults();
 
-    @Option(names = "--fault-at-seconds", description = "When the kills and lies begin, from the start of the warm-up.")
-    private double faultSeconds;
+    @Option(names = "--payload-bytes", description = "The size of each of the 500 instructions per second.")
+    private int payloadBytes;
 
-    @Option(names = "--best-connected", description = "The faulty validators are the best-connected, not random ones.")
-    private boolean selectsBestConnected;
+    @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
+    private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
 
     @Option(
             names = "--processing-ms",
             description = "Maximum delay of each worker task and each fsync; a core step takes up to a quarter of it.")
     private double processingMillis;
 
-    @Option(
-            names = "--lie",
-            split = ",",
-            description = "Lying actions, such as SPLIT_VOTES, of f validators minus the crashed ones.")
-    private List<FaultAction> lyingActions = new ArrayList<>();
-
     @Option(names = "--jitter-ms", description = "Maximum extra delay per message (default: ${DEFAULT-VALUE}).")
     private double jitterMillis = 4;
 
     @Option(names = "--loss-percent", description = "Messages that stall their lane for one round trip.")
     private double lossPercent;
-
-    @Option(names = "--pause-ms", description = "Each validator pauses for up to this long every 2 s on average.")
-    private int pauseMillis;
 
     @Option(names = "--round-interval-ms", description = "Default: the production default.")
     private @Nullable Long roundIntervalMillis;
@@ -124,15 +112,21 @@ final class TimedRun {
                         new ProcessTiming(processingMicros / 4, processingMicros, 0, processingMicros),
                         ParentOverride.NONE));
         MalformedException.checkRange(
-                "--crashed", crashedCount, 0, keys.getGenesis().getFaultBound());
-        List<SimulatedValidator> submitters = new ArrayList<>(cluster.getValidators());
-        submitters.removeAll(scheduleFaults(context, cluster, network));
-        cluster.startValidators();
-        if (pauseMillis > 0) {
-            cluster.getValidators().forEach(validator -> schedulePause(context, validator));
+                "--payload-bytes",
+                payloadBytes,
+                0,
+                keys.getGenesis().parameters().maxPayloadBytes());
+        for (int index = 0; index < validatorCount; index++) {
+            cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
+            cluster.getNetwork().setReceiveRate(index, linkBytesPerSecond);
         }
+        List<SimulatedValidator> submitters = new ArrayList<>(cluster.getValidators());
+        submitters.removeAll(faults.scheduleFaults(cluster, network));
+        cluster.startValidators();
 
         Histogram latencies = new Histogram(3);
+        Histogram onsetLatencies = new Histogram(3);
+        Histogram settledLatencies = new Histogram(3);
         List<Histogram> memberLatencies =
                 Stream.generate(() -> new Histogram(3)).limit(validatorCount).toList();
         long[] nextSequences = new long[validatorCount];
@@ -140,13 +134,18 @@ final class TimedRun {
         long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
         long submittedCount = 0;
         long warmupCoinCount = 0;
+        ClusterTotals settledTotals = null;
 
         // The load continues until the last measured instruction is final, so that rounds keep their pace.
         while (context.getNowMicros() < endMicros
                 || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
             context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
             if (context.getNowMicros() == startMicros) {
-                warmupCoinCount = sumCounters(submitters, CoreStatus::coinDecisionCount);
+                warmupCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount);
+            }
+            long sinceFaultMicros = context.getNowMicros() - faults.getStartMicros();
+            if (settledTotals == null && sinceFaultMicros >= ONSET_MICROS && context.getNowMicros() >= startMicros) {
+                settledTotals = ClusterTotals.readTotals(cluster, submitters);
             }
             boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
             SimulatedValidator validator = context.random().drawElement(submitters);
@@ -160,21 +159,32 @@ final class TimedRun {
                         if (isMeasured) {
                             latencies.recordValue(latencyMicros);
                             memberLatencies.get(index).recordValue(latencyMicros);
+                            if (sinceFaultMicros >= 0) {
+                                (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
+                                        .recordValue(latencyMicros);
+                            }
                         }
                     });
         }
-        long verifiedSignatureCount = sumCounters(submitters, CoreStatus::verifiedSignatureCount);
-        long measuredCoinCount = sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
+        long verifiedSignatureCount = ClusterTotals.sumCounters(submitters, CoreStatus::verifiedSignatureCount);
+        long measuredCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
         long refusedCount = submitters.stream()
                 .mapToLong(validator -> Objects.requireNonNull(validator.findProcess())
                         .getQueueStatistics()
                         .overloadedCount())
                 .sum();
+        ClusterTotals finalTotals = ClusterTotals.readTotals(cluster, submitters);
         cluster.stopValidators();
         Map<String, Long> summary = new LinkedHashMap<>();
         summary.put("seed", seed);
         summary.put("p50_ms", latencies.getValueAtPercentile(50) / EventScheduler.MICROS_PER_MILLI);
         summary.put("p99_ms", latencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("onset_p99_ms", onsetLatencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("settled_p50_ms", settledLatencies.getValueAtPercentile(50) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("settled_p99_ms", settledLatencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        if (settledTotals != null) {
+            finalTotals.putRates(settledTotals, summary);
+        }
         summary.put("max_ms", latencies.getMaxValue() / EventScheduler.MICROS_PER_MILLI);
         summary.put(
                 "worst_member_p99_ms",
@@ -199,61 +209,7 @@ final class TimedRun {
         output.flush();
     }
 
-    private static long sumCounters(List<SimulatedValidator> validators, ToLongFunction<CoreStatus> counter) {
-        return validators.stream()
-                .map(validator ->
-                        Objects.requireNonNull(validator.findProcess()).findStatus())
-                .mapToLong(status -> counter.applyAsLong(Objects.requireNonNull(status)))
-                .sum();
-    }
-
-    /** Returns the validators that crash or lie. */
-    private List<SimulatedValidator> scheduleFaults(
-            SimulationContext context, SimulatedCluster cluster, Network network) {
-        int faultBound = cluster.getGenesis().getFaultBound();
-        List<SimulatedValidator> faulty = selectsBestConnected
-                ? cluster.getValidators().stream()
-                        .sorted(Comparator.comparingDouble(
-                                validator -> sumRoundTripsMillis(network, validator.getIndex())))
-                        .limit(faultBound)
-                        .toList()
-                : context.random().drawSample(cluster.getValidators(), faultBound);
-        List<SimulatedValidator> crashed = faulty.subList(0, crashedCount);
-        context.scheduler()
-                .scheduleAfter(
-                        (long) (faultSeconds * EventScheduler.MICROS_PER_SECOND),
-                        () -> crashed.forEach(SimulatedValidator::retireValidator));
-        List<Integer> liars = faulty.stream()
-                .skip(crashedCount)
-                .map(SimulatedValidator::getIndex)
-                .sorted()
-                .toList();
-        cluster.assignLies(lyingActions.stream()
-                .map(action ->
-                        Fault.createLie(faultSeconds, Fault.NO_END_SECONDS, action, liars, CONFLICTING_UNIT_COUNT))
-                .toList());
-        return lyingActions.isEmpty() ? crashed : faulty;
-    }
-
-    private void schedulePause(SimulationContext context, SimulatedValidator validator) {
-        context.scheduler().scheduleAfter(context.random().nextLong(2 * MEAN_PAUSE_INTERVAL_MICROS), () -> {
-            validator.changePauseCount(1);
-            context.scheduler()
-                    .scheduleAfter(context.random().nextLong(pauseMillis * EventScheduler.MICROS_PER_MILLI), () -> {
-                        validator.changePauseCount(-1);
-                        schedulePause(context, validator);
-                    });
-        });
-    }
-
-    private static double sumRoundTripsMillis(Network network, int validatorIndex) {
-        return IntStream.range(0, network.countSites())
-                .mapToDouble(site -> network.getRoundTripMillis(validatorIndex % network.countSites(), site))
-                .sum();
-    }
-
-    private static Envelope signInstruction(
-            SimulatedCluster cluster, ClusterKeys keys, int gatewayIndex, long sequence) {
+    private Envelope signInstruction(SimulatedCluster cluster, ClusterKeys keys, int gatewayIndex, long sequence) {
         ClientIdentity identity = keys.getGenesis().initialClients().get(gatewayIndex);
         Envelope envelope = Envelope.sign(
                 keys.clusterContext().getSigningContext(),
@@ -262,7 +218,7 @@ final class TimedRun {
                 false,
                 identity.computeId(),
                 sequence,
-                List.of(Bytes.EMPTY));
+                List.of(Bytes.wrap(new byte[payloadBytes])));
         cluster.getLedger().registerClient(identity).recordSignedEnvelope(envelope);
         return envelope;
     }

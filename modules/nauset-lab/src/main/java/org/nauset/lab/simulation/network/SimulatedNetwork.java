@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.MessageVerifier;
@@ -21,6 +22,8 @@ import org.nauset.protocol.encoding.MalformedException;
  * connection is up while both processes run, neither has muted the other and no fault cuts it.
  */
 public final class SimulatedNetwork {
+    public static final long UNLIMITED_RATE = Long.MAX_VALUE;
+
     private static final long MAX_CONNECT_DELAY_MICROS = 100_000;
 
     /** One direction of a connection. isConnected and cutCount are equal in both directions. */
@@ -30,6 +33,9 @@ public final class SimulatedNetwork {
         boolean isConnected;
         boolean isRecipientMuted;
         int cutCount;
+        long sentBytes;
+        long writeCount;
+        long writtenMicros = -1;
 
         Link(Lane liveLane, Lane bulkLane) {
             this.liveLane = liveLane;
@@ -45,6 +51,8 @@ public final class SimulatedNetwork {
     private final Link[][] links;
     private final @Nullable NetworkEndpoint[] endpoints;
     private final PeerVersion[] peerVersions;
+    private final List<BandwidthLimit> sendLimits;
+    private final List<BandwidthLimit> receiveLimits;
     private double lossProbability;
 
     /** @param isHonest a malformed frame from a sender that satisfies this is a violation */
@@ -63,6 +71,9 @@ public final class SimulatedNetwork {
         endpoints = new NetworkEndpoint[validatorCount];
         peerVersions = new PeerVersion[validatorCount];
         Arrays.fill(peerVersions, PeerVersion.NEWEST);
+        sendLimits = Stream.generate(BandwidthLimit::new).limit(validatorCount).toList();
+        receiveLimits =
+                Stream.generate(BandwidthLimit::new).limit(validatorCount).toList();
         for (int sender = 0; sender < validatorCount; sender++) {
             for (int recipient = 0; recipient < validatorCount; recipient++) {
                 links[sender][recipient] = new Link(
@@ -122,6 +133,25 @@ public final class SimulatedNetwork {
         peerVersions[validatorIndex] = version;
     }
 
+    /** Limits what the validator sends on all lanes together. Busy lanes get equal shares. */
+    public void setSendRate(int validatorIndex, long bytesPerSecond) {
+        sendLimits.get(validatorIndex).setRate(bytesPerSecond);
+    }
+
+    /** Limits what the validator receives on all lanes together. Busy lanes get equal shares. */
+    public void setReceiveRate(int validatorIndex, long bytesPerSecond) {
+        receiveLimits.get(validatorIndex).setRate(bytesPerSecond);
+    }
+
+    public long getSentBytes(int sender) {
+        return Stream.of(links[sender]).mapToLong(link -> link.sentBytes).sum();
+    }
+
+    /** Frames that sender queues for one peer at one instant count as one socket write. */
+    public long getWriteCount(int sender) {
+        return Stream.of(links[sender]).mapToLong(link -> link.writeCount).sum();
+    }
+
     public void attachEndpoint(int validatorIndex, NetworkEndpoint endpoint) {
         endpoints[validatorIndex] = endpoint;
         for (int peer = 0; peer < validatorCount; peer++) {
@@ -164,7 +194,12 @@ public final class SimulatedNetwork {
     }
 
     private Lane createLane(int sender, int recipient, long capacityBytes) {
-        return new Lane(context.scheduler(), capacityBytes, frame -> deliverFrame(sender, recipient, frame));
+        return new Lane(
+                context.scheduler(),
+                capacityBytes,
+                sendLimits.get(sender),
+                receiveLimits.get(recipient),
+                frame -> deliverFrame(sender, recipient, frame));
     }
 
     private void sendFrame(int sender, int recipient, Frame frame) {
@@ -175,7 +210,11 @@ public final class SimulatedNetwork {
         Lane lane = frame.isBulk ? link.bulkLane : link.liveLane;
         if (!lane.offerFrame(frame, delayModel.drawDelayMicros(sender, recipient))) {
             context.coverage().incrementCount("lane_overflows");
+            return;
         }
+        link.sentBytes += frame.encoded.getLength();
+        link.writeCount += link.writtenMicros == context.getNowMicros() ? 0 : 1;
+        link.writtenMicros = context.getNowMicros();
     }
 
     private void deliverFrame(int sender, int recipient, Frame frame) {

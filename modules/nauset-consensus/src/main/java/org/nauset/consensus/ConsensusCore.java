@@ -8,6 +8,7 @@ import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
+import org.nauset.consensus.creation.AncestorEnvelopes;
 import org.nauset.consensus.creation.OwnEnvelopes;
 import org.nauset.consensus.creation.ParentSelector;
 import org.nauset.consensus.creation.UnitCreator;
@@ -98,6 +99,7 @@ public final class ConsensusCore {
     private final BlockChain chain;
     private final SigningState signing;
     private final RecoveryProtocol recovery;
+    private final AncestorEnvelopes ancestorEnvelopes;
     private final OwnEnvelopes ownEnvelopes;
     private final WithholdingDetector withholding;
     private final UnitCreator creator;
@@ -133,7 +135,9 @@ public final class ConsensusCore {
         chain = new BlockChain(context, state, graph, verification, new ChainListener());
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
-        ownEnvelopes = new OwnEnvelopes(ports.envelopes());
+        ancestorEnvelopes =
+                new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty);
+        ownEnvelopes = new OwnEnvelopes(ports.envelopes(), ancestorEnvelopes);
         creator = new UnitCreator(
                 context,
                 graph,
@@ -346,6 +350,7 @@ public final class ConsensusCore {
                     && !state.getHistory().isOrdered(unit.getReference())
                     && !synchronizer.isCoveredByDownloads(header.round())) {
                 verification.handleAdmittedUnit(unit);
+                ancestorEnvelopes.recordAdmittedUnit(unit);
             }
         }
     }

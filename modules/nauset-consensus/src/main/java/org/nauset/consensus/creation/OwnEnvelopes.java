@@ -15,29 +15,26 @@ public final class OwnEnvelopes {
     private record Content(List<Envelope> envelopes, List<Integer> envelopeIndexes) {}
 
     private final EnvelopeQueue queue;
+    private final AncestorEnvelopes ancestors;
     private final NavigableMap<UnitReference, Content> contentByUnit = new TreeMap<>();
     /** How many envelopes at the head of the queue a block has omitted. */
     private int omittedEnvelopeCount;
-    /** The rounds since envelopes were last requested from the queue. */
-    private long elapsedRoundCount;
 
-    public OwnEnvelopes(EnvelopeQueue queue) {
+    public OwnEnvelopes(EnvelopeQueue queue, AncestorEnvelopes ancestors) {
+        this.ancestors = ancestors;
         this.queue = queue;
     }
 
     /**
      * Returns the envelopes of the next unit. Omitted ones wait until too few units are open for a block to omit them again.
      * Otherwise, while own units arrive in bursts, newer envelopes could use the whole {@link BatchLimit} of every block.
-     *
-     * @param roundCount the rounds since the previous own unit
      */
-    List<Envelope> takeEnvelopes(long roundCount) {
-        elapsedRoundCount += roundCount;
+    List<Envelope> takeEnvelopes(long round, List<UnitReference> strongParents, List<UnitReference> weakParents) {
+        ancestors.addParents(round, strongParents, weakParents);
         if (omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT) {
             return List.of();
         }
-        List<Envelope> envelopes = queue.takeEnvelopes(elapsedRoundCount);
-        elapsedRoundCount = 0;
+        List<Envelope> envelopes = queue.takeEnvelopes(ancestors);
         omittedEnvelopeCount = Math.max(0, omittedEnvelopeCount - envelopes.size());
         return envelopes;
     }

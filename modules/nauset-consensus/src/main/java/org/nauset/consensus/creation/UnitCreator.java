@@ -111,7 +111,8 @@ public final class UnitCreator {
         strongParents.forEach(parent -> strongParentCreators.set(parent.creator()));
         List<Digest> strongParentDigests =
                 strongParents.stream().map(UnitReference::digest).toList();
-        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round - signing.getLastRound());
+        List<UnitReference> weakParents = parentSelector.takeWeakParents(round, strongParentCreators);
+        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
@@ -123,7 +124,7 @@ public final class UnitCreator {
                 Math.max(0, context.ports().clock().getWallMillis()),
                 strongParentCreators,
                 UnitHeader.computeControlHash(strongParentDigests),
-                parentSelector.takeWeakParents(round, strongParentCreators),
+                weakParents,
                 UnitPayload.computeDigest(payload),
                 Bytes.wrap(
                         context.keys().beaconShareKey().sign(UnitHeader.createBeaconMessage(signingContext, round))));

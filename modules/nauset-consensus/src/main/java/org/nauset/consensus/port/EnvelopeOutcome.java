@@ -4,7 +4,7 @@ package org.nauset.consensus.port;
 public enum EnvelopeOutcome {
     /** Each of its instructions is final, by this block or an earlier one; or the registration is in effect. */
     FINAL,
-    /** It was ordered in a block that this validator fetched or skipped, so only the receipts tell the result. */
+    /** It was ordered in another validator's unit, or in a block that this validator fetched or skipped, so only the receipts tell the result. */
     UNKNOWN,
     /** It is flagged ordered and a lower sequence number was not final. Retryable. */
     OUT_OF_ORDER,

@@ -12,11 +12,9 @@ public interface EnvelopeQueue {
 
     /**
      * Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, in arrival order per gateway.
-     *
-     * @param roundCount the rounds since the previous call; 1 unless this validator has skipped rounds, or has left units
-     *     empty after a block omitted its envelopes
+     * It omits those that ancestry already holds.
      */
-    List<Envelope> takeEnvelopes(long roundCount);
+    List<Envelope> takeEnvelopes(UnitAncestry ancestry);
 
     /** Their unit can no longer be ordered, or its block has omitted them, so they are queued again. */
     void requeueEnvelopes(List<Envelope> envelopes);

@@ -17,8 +17,8 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
-    public List<Envelope> takeEnvelopes(long roundCount) {
-        return queue.takeEnvelopes(roundCount);
+    public List<Envelope> takeEnvelopes(UnitAncestry ancestry) {
+        return queue.takeEnvelopes(ancestry);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.consensus.port.ForwardingEnvelopeQueue;
+import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.envelope.Envelope;
 
 /** Lets the active lies rewrite each unit's content, and tells the real queue at once that its envelopes are done. */
@@ -18,8 +19,8 @@ final class LyingEnvelopeQueue extends ForwardingEnvelopeQueue {
     }
 
     @Override
-    public List<Envelope> takeEnvelopes(long roundCount) {
-        List<Envelope> envelopes = super.takeEnvelopes(roundCount);
+    public List<Envelope> takeEnvelopes(UnitAncestry ancestry) {
+        List<Envelope> envelopes = super.takeEnvelopes(ancestry);
         if (!envelopes.isEmpty()) {
             super.completeEnvelopes(envelopes, Collections.nCopies(envelopes.size(), EnvelopeOutcome.UNKNOWN));
         }

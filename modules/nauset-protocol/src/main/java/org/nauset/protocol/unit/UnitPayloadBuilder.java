@@ -59,13 +59,9 @@ public final class UnitPayloadBuilder {
         return true;
     }
 
-    /** The used fraction of the scarcest limit: bytes, envelopes or instructions. */
-    public double computeFillFraction() {
-        return Math.max(
-                (double) unitBytes / parameters.maxUnitBytes(),
-                Math.max(
-                        (double) runs.size() / parameters.maxUnitEnvelopes(),
-                        (double) instructionCount / parameters.maxUnitInstructions()));
+    /** After merging, so also the number of signatures. */
+    public int getEnvelopeCount() {
+        return runs.size();
     }
 
     public Bytes encodePayload() {

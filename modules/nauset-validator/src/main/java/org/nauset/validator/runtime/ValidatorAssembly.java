@@ -89,7 +89,10 @@ final class ValidatorAssembly {
         StageTimer stageTimer = new StageTimer(transport, clock, config.validatorIndex(), histograms);
         CorePorts ports = extensions.decoratePorts(new CorePorts(
                 clock,
-                tasks,
+                new TimedTaskRunner(
+                        tasks,
+                        nanos -> submissions.recordVerificationWork(
+                                nanos / config.threadCounts().verificationThreadCount())),
                 stageTimer,
                 store,
                 submissions,

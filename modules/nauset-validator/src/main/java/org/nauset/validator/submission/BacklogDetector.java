@@ -11,16 +11,17 @@ final class BacklogDetector {
     /** The backlog of a short stall drains within this time. One unit alone never makes a backlog. */
     private static final long MIN_DURATION_MILLIS = 200;
 
-    /** The members that had envelopes queued after the latest unit. */
-    private final BitSet waitingMembers = new BitSet();
+    /** By member, the consecutive units that have left some of its envelopes queued. */
+    private final long[] waitingUnitCounts;
 
-    /** By waiting member, the time of the first of the consecutive units that left some of its envelopes queued. */
+    /** By member, the time of the first of those units. */
     private final long[] startMillis;
 
     /** Replaced, never modified. */
     private volatile BitSet backloggedMembers = new BitSet();
 
     BacklogDetector(int memberCount) {
+        waitingUnitCounts = new long[memberCount];
         startMillis = new long[memberCount];
     }
 
@@ -29,15 +30,18 @@ final class BacklogDetector {
         BitSet members = new BitSet();
         for (int memberIndex = 0; memberIndex < startMillis.length; memberIndex++) {
             if (!hasQueuedEnvelopes.test(memberIndex)) {
-                waitingMembers.clear(memberIndex);
-            } else if (!waitingMembers.get(memberIndex)) {
-                waitingMembers.set(memberIndex);
+                waitingUnitCounts[memberIndex] = 0;
+            } else if (waitingUnitCounts[memberIndex]++ == 0) {
                 startMillis[memberIndex] = nowMillis;
             } else if (nowMillis - startMillis[memberIndex] >= MIN_DURATION_MILLIS) {
                 members.set(memberIndex);
             }
         }
         backloggedMembers = members;
+    }
+
+    long getWaitingUnitCount(int memberIndex) {
+        return waitingUnitCounts[memberIndex];
     }
 
     boolean isBacklogged(int memberIndex) {

@@ -2,13 +2,22 @@ package org.nauset.validator.submission;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Digest;
 
-/** Counts each gateway's queued envelopes, so that a member's busy gateways cannot starve its others. Not thread-safe. */
+/** Tracks each gateway's queued envelopes, so that a member's busy gateways cannot starve its others. Not thread-safe. */
 final class GatewayShares {
-    /** Only gateways with a queued envelope. */
-    private final Map<Digest, Integer> countsByGateway = new HashMap<>();
+    private static final class QueuedGateway {
+        int envelopeCount;
+        Submission newest;
 
+        QueuedGateway(Submission first) {
+            newest = first;
+        }
+    }
+
+    private final Map<Digest, QueuedGateway> gatewaysById = new HashMap<>();
     private final int[] envelopeCountsByMember;
     private final int[] gatewayCountsByMember;
 
@@ -22,22 +31,35 @@ final class GatewayShares {
      * the mean without bound, as admitting all below the mean would.
      */
     boolean isBelowShare(Digest gatewayId, int memberIndex) {
-        return 2L * countsByGateway.getOrDefault(gatewayId, 0) * gatewayCountsByMember[memberIndex]
-                <= envelopeCountsByMember[memberIndex];
+        QueuedGateway gateway = gatewaysById.get(gatewayId);
+        return gateway == null
+                || 2L * gateway.envelopeCount * gatewayCountsByMember[memberIndex]
+                        <= envelopeCountsByMember[memberIndex];
+    }
+
+    /** The run of the gateway's newest queued envelope, unless it is full. */
+    @Nullable
+    EnvelopeRun findOpenRun(Digest gatewayId) {
+        QueuedGateway gateway = gatewaysById.get(gatewayId);
+        return gateway == null || gateway.newest.run.isFull() ? null : gateway.newest.run;
     }
 
     void recordQueued(Submission submission) {
         envelopeCountsByMember[submission.memberIndex]++;
-        if (countsByGateway.merge(submission.envelope.getClientId(), 1, Integer::sum) == 1) {
+        QueuedGateway gateway =
+                gatewaysById.computeIfAbsent(submission.envelope.getClientId(), _ -> new QueuedGateway(submission));
+        if (gateway.envelopeCount++ == 0) {
             gatewayCountsByMember[submission.memberIndex]++;
+        } else if (submission.compareTo(gateway.newest) > 0) {
+            gateway.newest = submission;
         }
     }
 
     void recordTaken(Submission submission) {
         envelopeCountsByMember[submission.memberIndex]--;
-        if (countsByGateway.computeIfPresent(
-                        submission.envelope.getClientId(), (_, count) -> count == 1 ? null : count - 1)
-                == null) {
+        Digest gatewayId = submission.envelope.getClientId();
+        if (--Objects.requireNonNull(gatewaysById.get(gatewayId)).envelopeCount == 0) {
+            gatewaysById.remove(gatewayId);
             gatewayCountsByMember[submission.memberIndex]--;
         }
     }

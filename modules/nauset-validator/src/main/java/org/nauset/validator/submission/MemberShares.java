@@ -57,13 +57,14 @@ final class MemberShares {
         return queuedCosts[memberIndex];
     }
 
-    /** Whether an envelope would be taken within unitCount units, if the others keep up their current use. */
-    boolean hasRoom(int memberIndex, int cost, long unitCost, double unitCount) {
-        return computeFairTotal(
-                        memberIndex,
-                        (double) (queuedCosts[memberIndex] + cost),
-                        index -> Math.max((double) queuedCosts[index], unitCount * meanUnitCosts[index]))
-                <= unitCount * unitCost;
+    /** Whether an envelope would be taken within unitCount units, if the others keep up their current use. Each member may queue one envelope of any size. */
+    boolean hasRoom(int memberIndex, int cost, double unitCost, double unitCount) {
+        return queuedCosts[memberIndex] == 0
+                || computeFairTotal(
+                                memberIndex,
+                                (double) (queuedCosts[memberIndex] + cost),
+                                index -> Math.max((double) queuedCosts[index], unitCount * meanUnitCosts[index]))
+                        <= unitCount * unitCost;
     }
 
     /**
@@ -99,6 +100,6 @@ final class MemberShares {
     void recordTaken(Submission submission) {
         queuedCosts[submission.memberIndex] -= submission.cost;
         meanUnitCosts[submission.memberIndex] += submission.cost / AVERAGED_UNIT_COUNT;
-        virtualTime = Math.max(virtualTime, submission.getVirtualFinishTime());
+        virtualTime = Math.max(virtualTime, submission.run.virtualFinishTime);
     }
 }

@@ -13,28 +13,19 @@ final class Submission implements Comparable<Submission> {
     final int memberIndex;
     final int cost;
     final long acceptedMillis;
+    final EnvelopeRun run;
+    boolean wasHeld;
 
-    private final double virtualFinishTime;
     private final long arrivalIndex;
     private final List<OutcomeListener> listeners = new ArrayList<>(1);
 
-    Submission(
-            Envelope envelope,
-            int memberIndex,
-            int cost,
-            long acceptedMillis,
-            double virtualFinishTime,
-            long arrivalIndex) {
+    Submission(Envelope envelope, int memberIndex, int cost, long acceptedMillis, EnvelopeRun run, long arrivalIndex) {
         this.envelope = envelope;
         this.memberIndex = memberIndex;
         this.cost = cost;
         this.acceptedMillis = acceptedMillis;
-        this.virtualFinishTime = virtualFinishTime;
+        this.run = run;
         this.arrivalIndex = arrivalIndex;
-    }
-
-    double getVirtualFinishTime() {
-        return virtualFinishTime;
     }
 
     List<OutcomeListener> getListeners() {
@@ -52,7 +43,7 @@ final class Submission implements Comparable<Submission> {
 
     @Override
     public int compareTo(Submission other) {
-        int result = Double.compare(virtualFinishTime, other.virtualFinishTime);
+        int result = Double.compare(run.virtualFinishTime, other.run.virtualFinishTime);
         return result != 0 ? result : Long.compare(arrivalIndex, other.arrivalIndex);
     }
 }

@@ -1,6 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -25,22 +27,26 @@ import org.nauset.protocol.unit.UnitPayloadBuilder;
  * The envelopes that this validator has accepted and that are not final yet. Thread-safe and deterministic.
  *
  * <p>An envelope's cost is its share of the scarcest per-unit limit (bytes, signatures or instructions), scaled to
- * bytes. A {@link UnitBudget} bounds the cost of each unit, {@link MemberShares} divides it among members in their
- * arrival order, and an envelope is refused if it would wait for more than 1.5 s, or less under overload.
+ * bytes. A {@link UnitBudget} bounds the signatures of each unit, {@link MemberShares} divides units among members, and an
+ * envelope is refused if it would wait for more than a few units.
  */
 public final class SubmissionQueue implements EnvelopeQueue {
     /** One or two rounds: by then a unit has taken envelopes from the queue. */
     public static final int RETRY_DELAY_MILLIS = 80;
 
-    /** Bounds the memory. In full units: 3.6 s of the shortest rounds. */
-    private static final long MAX_OUTSTANDING_UNIT_COUNT = 72;
+    /** A member may queue a burst of this many units: the busiest validator's load during a stall of 1 s. */
+    private static final double MAX_QUEUE_UNIT_COUNT = 8;
 
-    private static final long MAX_OUTSTANDING_COST = 128 << 20;
+    /** A backlog that lasts adds only latency, so the limit falls to this, by a fraction of what each unit removes. */
+    private static final double MIN_QUEUE_UNIT_COUNT = 3;
+
+    private static final double QUEUE_DECREASE_PER_UNIT = 0.25;
+
+    /** Units stay empty while this much has left the queue and is not final, which bounds the memory. */
+    private static final long MAX_IN_FLIGHT_COST = 96 << 20;
 
     /** Counted per entry beside its payload: its leaf, and its part of an envelope. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
-
-    private record OwnUnit(List<Submission> submissions, UnitBudget.Sample sample) {}
 
     private final ProtocolParameters parameters;
     private final Clock clock;
@@ -49,7 +55,6 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final int memberCount;
     private final int signatureCost;
     private final int instructionCost;
-    private final long maxOutstandingCost;
 
     // The monitor of this object guards all state below. No callback runs under it.
     private final UnitBudget unitBudget;
@@ -58,12 +63,15 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final GatewayShares gatewayShares;
     private final BacklogDetector backlogs;
     private final PriorityQueue<Submission> queued = new PriorityQueue<>();
-    private final IdentityHashMap<List<Envelope>, OwnUnit> inFlight = new IdentityHashMap<>();
+    private final IdentityHashMap<List<Envelope>, List<Submission>> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
-    private boolean wasUnitFull;
+    private final HeldSubmissions held = new HeldSubmissions();
+    private long admittedEnvelopeCount;
+    private long queuedCost;
     private long outstandingCost;
     private long acceptedCount;
     private long duplicateCount;
+    private long omittedCount;
     private long overloadedCount;
     private long requeuedCount;
     private long completedCount;
@@ -82,8 +90,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         this.latencyRecorder = latencyRecorder;
         signatureCost = parameters.maxUnitBytes() / parameters.maxUnitEnvelopes();
         instructionCost = parameters.maxUnitBytes() / parameters.maxUnitInstructions();
-        maxOutstandingCost = Math.min(MAX_OUTSTANDING_COST, MAX_OUTSTANDING_UNIT_COUNT * parameters.maxUnitBytes());
-        unitBudget = new UnitBudget(parameters.maxUnitBytes(), clock.getMonotonicMillis());
+        unitBudget = new UnitBudget(genesis, clock.getMonotonicMillis());
         memberCount = genesis.getValidatorCount();
         usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
         shares = new MemberShares(memberCount, validatorIndex, usage);
@@ -119,7 +126,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
             if (joinDuplicate(key, envelope, listener)) {
                 return AdmissionResult.DUPLICATE;
             }
-            wasEmpty = queued.isEmpty();
+            wasEmpty = isEmpty();
             addSubmission(key, envelope, memberIndex, cost).addListener(listener);
         }
         if (wasEmpty) {
@@ -141,62 +148,39 @@ public final class SubmissionQueue implements EnvelopeQueue {
         }
     }
 
-    @Override
-    public synchronized boolean isEmpty() {
-        return queued.isEmpty();
+    /** Records the time that the pool of workers, as a whole, has spent on the signatures in other validators' units. */
+    public void recordVerificationWork(long durationNanos) {
+        unitBudget.recordWork(durationNanos);
     }
 
     @Override
-    public synchronized List<Envelope> takeEnvelopes(long roundCount) {
-        List<Submission> submissions = new ArrayList<>();
-        List<Envelope> envelopes = new ArrayList<>();
-        UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
-        long nowMillis = clock.getMonotonicMillis();
-        unitBudget.startUnit(roundCount, usage.getMeanRate(), wasUnitFull, nowMillis);
-        shares.startUnit();
-        while (!queued.isEmpty() && unit.computeFillFraction() < unitBudget.getFraction()) {
-            Submission next = queued.element();
-            if (!unit.addEnvelope(next.envelope)) {
-                break;
-            }
-            submissions.add(queued.remove());
-            envelopes.add(next.envelope);
-            shares.recordTaken(next);
-            gatewayShares.recordTaken(next);
+    public synchronized boolean isEmpty() {
+        return queuedCost == 0 && held.isEmpty();
+    }
+
+    @Override
+    public List<Envelope> takeEnvelopes(UnitAncestry ancestry) {
+        List<Envelope> envelopes;
+        List<Submission> finalSubmissions;
+        synchronized (this) {
+            held.endHolds(ancestry, this::queueSubmission);
+            envelopes = fillUnit(ancestry);
+            finalSubmissions = held.takeFinalSubmissions();
+            omittedCount += finalSubmissions.size();
         }
-        wasUnitFull = !queued.isEmpty();
-        backlogs.recordUnit(memberIndex -> shares.getQueuedCost(memberIndex) > 0, nowMillis);
-        if (!envelopes.isEmpty()) {
-            inFlight.put(envelopes, new OwnUnit(submissions, unitBudget.recordCreation(nowMillis)));
-        }
+        completeSubmissions(finalSubmissions, Collections.nCopies(finalSubmissions.size(), EnvelopeOutcome.UNKNOWN));
         return envelopes;
     }
 
     @Override
     public synchronized void requeueEnvelopes(List<Envelope> envelopes) {
-        if (envelopes.isEmpty()) {
-            return;
-        }
-        OwnUnit unit = removeInFlight(envelopes);
-        unitBudget.removeSamplesThrough(unit.sample());
-        unit.submissions().forEach(this::queueSubmission);
+        removeInFlight(envelopes).forEach(this::queueSubmission);
         requeuedCount += envelopes.size();
     }
 
     @Override
     public void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes) {
-        if (envelopes.isEmpty()) {
-            return;
-        }
-        long nowMillis = clock.getMonotonicMillis();
-        List<Submission> submissions = releaseSubmissions(envelopes, outcomes, nowMillis);
-        for (int index = 0; index < submissions.size(); index++) {
-            Submission submission = submissions.get(index);
-            latencyRecorder.accept(nowMillis - submission.acceptedMillis);
-            for (OutcomeListener listener : submission.getListeners()) {
-                listener.handleOutcome(submission.envelope, outcomes.get(index));
-            }
-        }
+        completeSubmissions(removeInFlight(envelopes), outcomes);
     }
 
     /** See {@link BacklogDetector}. */
@@ -208,6 +192,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         return new SubmissionStatistics(
                 acceptedCount,
                 duplicateCount,
+                omittedCount,
                 overloadedCount,
                 requeuedCount,
                 completedCount,
@@ -215,7 +200,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 queued.size(),
                 (int) (acceptedCount - completedCount),
                 outstandingCost,
-                unitBudget.getCost());
+                Math.round(unitBudget.getFraction() * parameters.maxUnitBytes()));
     }
 
     /** See {@link MemberShares#computeFairTotal}. */
@@ -246,25 +231,24 @@ public final class SubmissionQueue implements EnvelopeQueue {
     }
 
     private boolean hasCapacity(Digest gatewayId, int memberIndex, int cost) {
-        if (outstandingCost + cost > maxOutstandingCost) {
-            return false;
-        }
-        // A busy gateway must not keep the other gateways of its member out, so those with few envelopes may exceed the
-        // member's share. That delays only this member, and at most by as many full units again.
-        double unitCount = unitBudget.computeQueueUnitCount();
-        return shares.hasRoom(memberIndex, cost, unitBudget.getCost(), unitCount)
-                || (gatewayShares.isBelowShare(gatewayId, memberIndex)
-                        && shares.getQueuedCost(memberIndex) < 2 * unitCount * parameters.maxUnitBytes());
+        double unitCount = Math.max(
+                MIN_QUEUE_UNIT_COUNT,
+                MAX_QUEUE_UNIT_COUNT - QUEUE_DECREASE_PER_UNIT * backlogs.getWaitingUnitCount(memberIndex));
+        // A busy gateway must not keep the other gateways of its member out, so those with few envelopes may use twice
+        // the
+        // member's share. That delays only this member.
+        int shareFactor = gatewayShares.isBelowShare(gatewayId, memberIndex) ? 2 : 1;
+        return shares.hasRoom(
+                memberIndex, cost, unitBudget.getFraction() * parameters.maxUnitBytes(), shareFactor * unitCount);
     }
 
     private Submission addSubmission(Digest key, Envelope envelope, int memberIndex, int cost) {
-        Submission submission = new Submission(
-                envelope,
-                memberIndex,
-                cost,
-                clock.getMonotonicMillis(),
-                shares.assignFinishTime(memberIndex, cost),
-                acceptedCount++);
+        double finishTime = shares.assignFinishTime(memberIndex, cost);
+        EnvelopeRun openRun = gatewayShares.findOpenRun(envelope.getClientId());
+        EnvelopeRun run = openRun != null ? openRun : new EnvelopeRun(finishTime);
+        run.addCost(cost);
+        Submission submission =
+                new Submission(envelope, memberIndex, cost, clock.getMonotonicMillis(), run, acceptedCount++);
         queueSubmission(submission);
         submissionsByKey.putIfAbsent(key, submission);
         outstandingCost += cost;
@@ -273,14 +257,56 @@ public final class SubmissionQueue implements EnvelopeQueue {
 
     private void queueSubmission(Submission submission) {
         queued.add(submission);
+        queuedCost += submission.cost;
         shares.recordQueued(submission);
         gatewayShares.recordQueued(submission);
     }
 
-    private synchronized List<Submission> releaseSubmissions(
-            List<Envelope> envelopes, List<EnvelopeOutcome> outcomes, long nowMillis) {
-        OwnUnit unit = removeInFlight(envelopes);
-        for (Submission submission : unit.submissions()) {
+    private List<Envelope> fillUnit(UnitAncestry ancestry) {
+        long nowMillis = clock.getMonotonicMillis();
+        unitBudget.updateBudget(ancestry.getAdmittedEnvelopeCount() - admittedEnvelopeCount, nowMillis);
+        admittedEnvelopeCount = ancestry.getAdmittedEnvelopeCount();
+        shares.startUnit();
+        List<Submission> submissions = new ArrayList<>();
+        List<Envelope> envelopes = new ArrayList<>();
+        UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
+        while (!queued.isEmpty() && outstandingCost - queuedCost < MAX_IN_FLIGHT_COST) {
+            Submission next = queued.element();
+            if (!held.tryHold(next, ancestry)) {
+                boolean isWithinBudget = unit.getEnvelopeCount() < unitBudget.getSignatureCount()
+                        || next.envelope.isContinuationOf(envelopes.getLast());
+                if (!isWithinBudget || !unit.addEnvelope(next.envelope)) {
+                    break;
+                }
+                submissions.add(next);
+                envelopes.add(next.envelope);
+            }
+            queued.remove();
+            queuedCost -= next.cost;
+            shares.recordTaken(next);
+            gatewayShares.recordTaken(next);
+        }
+        backlogs.recordUnit(memberIndex -> shares.getQueuedCost(memberIndex) > 0, nowMillis);
+        if (!envelopes.isEmpty()) {
+            inFlight.put(envelopes, submissions);
+        }
+        return envelopes;
+    }
+
+    private void completeSubmissions(List<Submission> submissions, List<EnvelopeOutcome> outcomes) {
+        releaseSubmissions(submissions, outcomes);
+        long nowMillis = clock.getMonotonicMillis();
+        for (int index = 0; index < submissions.size(); index++) {
+            Submission submission = submissions.get(index);
+            latencyRecorder.accept(nowMillis - submission.acceptedMillis);
+            for (OutcomeListener listener : submission.getListeners()) {
+                listener.handleOutcome(submission.envelope, outcomes.get(index));
+            }
+        }
+    }
+
+    private synchronized void releaseSubmissions(List<Submission> submissions, List<EnvelopeOutcome> outcomes) {
+        for (Submission submission : submissions) {
             submissionsByKey.remove(computeKey(submission.envelope), submission);
             outstandingCost -= submission.cost;
         }
@@ -289,17 +315,15 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 skippedCount++;
             }
         }
-        completedCount += envelopes.size();
-        unitBudget.recordCompletion(unit.sample(), nowMillis);
-        return unit.submissions();
+        completedCount += submissions.size();
     }
 
-    private OwnUnit removeInFlight(List<Envelope> envelopes) {
-        OwnUnit unit = inFlight.remove(envelopes);
-        if (unit == null) {
+    private synchronized List<Submission> removeInFlight(List<Envelope> envelopes) {
+        List<Submission> submissions = envelopes.isEmpty() ? List.of() : inFlight.remove(envelopes);
+        if (submissions == null) {
             throw new IllegalStateException("list of envelopeCount=" + envelopes.size()
                     + " is not in flight; expected a list from takeEnvelopes, returned once");
         }
-        return unit;
+        return submissions;
     }
 }

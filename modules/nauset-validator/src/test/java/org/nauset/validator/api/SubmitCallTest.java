@@ -25,6 +25,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.validator.api.ApiFixture.TestCaller;
+import org.nauset.validator.submission.FakeAncestry;
 
 final class SubmitCallTest {
     @AutoClose
@@ -58,7 +59,7 @@ final class SubmitCallTest {
         assertThat(results.subList(5, 7))
                 .extracting(EnvelopeResult::getDisposition)
                 .containsOnly(EnvelopeResult.Disposition.ACCEPTED);
-        assertThat(fixture.queue.takeEnvelopes(1))
+        assertThat(fixture.queue.takeEnvelopes(new FakeAncestry()))
                 .extracting(Envelope::getFirstSequence)
                 .containsExactly(4L + sequenceWindow);
         assertThat(fixture.ledger.signatureCheckCount).hasValue(2);
@@ -137,9 +138,9 @@ final class SubmitCallTest {
                             .hasError())
                     .isFalse();
         }
-        fixture.queue.takeEnvelopes(1);
+        fixture.queue.takeEnvelopes(new FakeAncestry());
         fixture.clock.advanceTime(200);
-        fixture.queue.takeEnvelopes(1);
+        fixture.queue.takeEnvelopes(new FakeAncestry());
 
         stream.getRequestStream()
                 .onNext(SubmitRequest.newBuilder()
@@ -157,7 +158,7 @@ final class SubmitCallTest {
         Bytes envelope = gateway.signInstruction(0, 10).getEncoded();
         assertThat(submitEnvelope(openStream(gateway), envelope).getDisposition())
                 .isEqualTo(EnvelopeResult.Disposition.ACCEPTED);
-        assertThat(fixture.queue.takeEnvelopes(1))
+        assertThat(fixture.queue.takeEnvelopes(new FakeAncestry()))
                 .extracting(Envelope::getEncoded)
                 .containsExactly(envelope);
     }
@@ -172,7 +173,7 @@ final class SubmitCallTest {
                     gateway.signInstruction(2, 10).getEncoded());
         }
         fixture.appendBlock(1, gateway);
-        List<Envelope> envelopes = fixture.queue.takeEnvelopes(1);
+        List<Envelope> envelopes = fixture.queue.takeEnvelopes(new FakeAncestry());
         assertThat(envelopes).hasSize(2);
         fixture.queue.completeEnvelopes(envelopes, List.of(EnvelopeOutcome.FINAL, EnvelopeOutcome.OUT_OF_ORDER));
         for (var stream : streams) {

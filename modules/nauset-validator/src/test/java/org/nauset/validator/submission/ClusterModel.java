@@ -32,6 +32,7 @@ final class ClusterModel {
     record Result(double finalizedPerSecond, long p99Millis, List<Long> refusedCounts) {}
 
     private final int finalityRoundCount;
+    private final FakeAncestry ancestry = new FakeAncestry();
     private final ManualClock clock = new ManualClock();
     private final TestEnvelopes envelopes = new TestEnvelopes();
     private final Random random = new Random(3);
@@ -56,11 +57,13 @@ final class ClusterModel {
         submitArrivals(flows, stallMillis);
         while (clock.getMonotonicMillis() - startMillis < 1000L * durationSeconds) {
             unitsByRound.add(
-                    queues.stream().map(queue -> queue.takeEnvelopes(1)).toList());
+                    queues.stream().map(queue -> queue.takeEnvelopes(ancestry)).toList());
             long envelopeCount =
                     unitsByRound.getLast().stream().mapToInt(List::size).sum();
             long networkMillis = Math.round(networkRoundMillis * random.nextDouble(0.7, 1.3));
             submitArrivals(flows, Math.max(networkMillis, 1000 * envelopeCount / capacityPerSecond));
+            ancestry.admittedEnvelopeCount += envelopeCount;
+            queues.forEach(queue -> queue.recordVerificationWork(1_000_000_000 * envelopeCount / capacityPerSecond));
             if (unitsByRound.size() == finalityRoundCount) {
                 List<List<Envelope>> units = unitsByRound.remove();
                 List<Entry> entries = units.stream()

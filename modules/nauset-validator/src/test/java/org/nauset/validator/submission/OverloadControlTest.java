@@ -31,7 +31,7 @@ final class OverloadControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 140})
+    @ValueSource(ints = {50, 140, 215})
     void refusesNothingAtStandardLoadAfterOneSecondStall(int roundMillis) {
         ClusterModel model = new ClusterModel(128_000, 6);
         model.runLoad(createZipfFlows(40_000, 16), roundMillis, 0, 5);
@@ -57,10 +57,7 @@ final class OverloadControlTest {
         ClusterModel model = new ClusterModel(capacity, 6);
         Result onset = model.runLoad(flows, 60, 0, 30);
         Result steady = model.runLoad(flows, 60, 0, 30);
-        assertThat(onset.finalizedPerSecond()).isGreaterThan(0.9 * capacity);
-        assertThat(onset.p99Millis()).isLessThan(8_000);
-        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * capacity);
-        assertThat(steady.p99Millis()).isLessThan(3_000);
+        assertPlateau(capacity, onset, steady);
         assertThat(steady.refusedCounts().get(0)).isZero();
         assertThat(steady.refusedCounts().get(15)).isZero();
 
@@ -91,14 +88,12 @@ final class OverloadControlTest {
     }
 
     @Test
-    void restoresTheBudgetWhenSmallerUnitsDoNotShortenRounds() {
+    void keepsTheBudgetWhenSmallerUnitsWouldNotShortenRounds() {
         ClusterModel model = new ClusterModel(128_000, 4);
-        model.runLoad(createZipfFlows(8_000, 11), 480, 0, 30);
-        assertThat(model.runLoad(createZipfFlows(8_000, 11), 480, 0, 30).refusedCounts())
+        assertThat(model.runLoad(createZipfFlows(8_000, 11), 480, 0, 60).refusedCounts())
                 .containsOnly(0L);
     }
 
-    /** The onset activates the round controller, and the later rounds exceed its target. */
     @ParameterizedTest
     @ValueSource(ints = {6, 9})
     void keepsTheEarlierRateWhileFaultsMakeRoundsAndDecisionsSlow(int decisionRoundCount) {
@@ -112,17 +107,31 @@ final class OverloadControlTest {
         assertThat(onset.refusedCounts()).containsOnly(0L);
     }
 
-    /** The worst case for the budget floor: the round controller gives up, and only the latency rule remains. */
     @Test
-    void limitsLatencyWhenAnOverloadFollowsALoadNearTheCapacity() {
+    void refusesNothingWhenEveryQuorumIsDistant() {
+        assertThat(new ClusterModel(20_000, 4)
+                        .runLoad(List.of(new Flow(0, 0, 100)), 1_500, 0, 120)
+                        .refusedCounts())
+                .containsOnly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {24_000, 60_000})
+    void limitsLatencyWhenAnOverloadFollowsALoadNearTheCapacity(int offeredRate) {
         ClusterModel model = new ClusterModel(20_000, 6);
         model.runLoad(createEqualFlows(17_000, 16), 60, 0, 60);
-        model.runLoad(createEqualFlows(60_000, 16), 60, 0, 30);
 
-        Result steady = model.runLoad(createEqualFlows(60_000, 16), 60, 0, 30);
+        Result onset = model.runLoad(createEqualFlows(offeredRate, 16), 60, 0, 30);
+        Result steady = model.runLoad(createEqualFlows(offeredRate, 16), 60, 0, 30);
 
-        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * 20_000);
-        assertThat(steady.p99Millis()).isLessThan(3_500);
+        assertPlateau(20_000, onset, steady);
+    }
+
+    private static void assertPlateau(int capacity, Result onset, Result steady) {
+        assertThat(onset.finalizedPerSecond()).isGreaterThan(0.9 * capacity);
+        assertThat(onset.p99Millis()).isLessThan(8_000);
+        assertThat(steady.finalizedPerSecond()).isGreaterThan(0.9 * capacity);
+        assertThat(steady.p99Millis()).isLessThan(3_000);
     }
 
     private static List<Flow> createEqualFlows(int totalRate, int validatorCount) {

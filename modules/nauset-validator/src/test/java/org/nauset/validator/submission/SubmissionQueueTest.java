@@ -2,11 +2,16 @@ package org.nauset.validator.submission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
@@ -20,6 +25,7 @@ final class SubmissionQueueTest {
     private static final int OWN_INDEX = 15;
     private static final int UNIT_ENVELOPES = GENESIS.parameters().maxUnitEnvelopes();
 
+    private final FakeAncestry ancestry = new FakeAncestry();
     private final ManualClock clock = new ManualClock();
     private final TestEnvelopes envelopes = new TestEnvelopes();
     private final AtomicInteger wakeUpCount = new AtomicInteger();
@@ -31,7 +37,7 @@ final class SubmissionQueueTest {
     void wakesUpOnlyWhenItBecomesNonEmpty() {
         submitEnvelopes(0, 3);
         assertThat(wakeUpCount).hasValue(1);
-        assertThat(queue.takeEnvelopes(1)).hasSize(3);
+        assertThat(queue.takeEnvelopes(ancestry)).hasSize(3);
         assertThat(queue.isEmpty()).isTrue();
         submitEnvelopes(0, 1);
         assertThat(wakeUpCount).hasValue(2);
@@ -46,7 +52,7 @@ final class SubmissionQueueTest {
         OutcomeListener second = (_, outcome) -> notifications.add("second " + outcome);
         assertThat(queue.submitEnvelope(envelope, 0, _ -> true, first)).isEqualTo(AdmissionResult.ACCEPTED);
         assertThat(queue.submitEnvelope(copy, 0, _ -> false, first)).isEqualTo(AdmissionResult.DUPLICATE);
-        List<Envelope> taken = queue.takeEnvelopes(1);
+        List<Envelope> taken = queue.takeEnvelopes(ancestry);
         assertThat(queue.submitEnvelope(copy, 0, _ -> false, second)).isEqualTo(AdmissionResult.DUPLICATE);
         clock.advanceTime(400);
         queue.completeEnvelopes(taken, List.of(EnvelopeOutcome.OUT_OF_ORDER));
@@ -76,9 +82,9 @@ final class SubmissionQueueTest {
 
     @Test
     void reservesTheUnitsForTheOwnMember() {
-        submitEnvelopes(0, Integer.MAX_VALUE);
-        assertThat(submitEnvelopes(OWN_INDEX, Integer.MAX_VALUE)).isGreaterThan(UNIT_ENVELOPES * 19);
-        assertThat(queue.takeEnvelopes(1))
+        int capacity = submitEnvelopes(0, Integer.MAX_VALUE);
+        assertThat(submitEnvelopes(OWN_INDEX, Integer.MAX_VALUE)).isGreaterThan(capacity * 95 / 100);
+        assertThat(queue.takeEnvelopes(ancestry))
                 .filteredOn(envelope -> TestEnvelopes.getMemberIndex(envelope) == OWN_INDEX)
                 .hasSizeGreaterThan(UNIT_ENVELOPES * 95 / 100);
     }
@@ -98,9 +104,9 @@ final class SubmissionQueueTest {
     @Test
     void includesLightMemberInNextUnitDespiteBacklog() {
         submitEnvelopes(0, 3 * UNIT_ENVELOPES);
-        queue.takeEnvelopes(1);
+        queue.takeEnvelopes(ancestry);
         submitEnvelopes(1, UNIT_ENVELOPES / 2);
-        assertThat(queue.takeEnvelopes(1))
+        assertThat(queue.takeEnvelopes(ancestry))
                 .hasSize(UNIT_ENVELOPES)
                 .filteredOn(envelope -> TestEnvelopes.getMemberIndex(envelope) == 1)
                 .hasSize(UNIT_ENVELOPES / 2);
@@ -109,10 +115,10 @@ final class SubmissionQueueTest {
     @Test
     void keepsArrivalOrderWhenUnitsAreRequeued() {
         int envelopeCount = submitEnvelopes(0, 2 * UNIT_ENVELOPES + 5);
-        List.of(queue.takeEnvelopes(1), queue.takeEnvelopes(1)).forEach(queue::requeueEnvelopes);
+        List.of(queue.takeEnvelopes(ancestry), queue.takeEnvelopes(ancestry)).forEach(queue::requeueEnvelopes);
         List<Long> sequences = new ArrayList<>();
         while (!queue.isEmpty()) {
-            queue.takeEnvelopes(1).forEach(envelope -> sequences.add(envelope.getFirstSequence()));
+            queue.takeEnvelopes(ancestry).forEach(envelope -> sequences.add(envelope.getFirstSequence()));
         }
         assertThat(sequences).hasSize(envelopeCount).isSorted();
     }
@@ -129,10 +135,80 @@ final class SubmissionQueueTest {
         }
         int takenCount = 0;
         while (!queue.isEmpty()) {
-            takenCount += UnitPayload.parseEnvelopes(UnitPayload.encode(queue.takeEnvelopes(1)), GENESIS.parameters())
+            takenCount += UnitPayload.parseEnvelopes(
+                            UnitPayload.encode(queue.takeEnvelopes(ancestry)), GENESIS.parameters())
                     .size();
         }
         assertThat(takenCount).isEqualTo(acceptedCount).isGreaterThan(300);
+    }
+
+    @Test
+    void omitsEnvelopeWhoseCopyBecomesFinal() {
+        Envelope envelope = envelopes.createEnvelope(0, 0, 1, 10);
+        List<EnvelopeOutcome> outcomes = new ArrayList<>();
+        queue.submitEnvelope(envelope, 0, _ -> true, (_, outcome) -> outcomes.add(outcome));
+        ancestry.copies.put(envelope, ancestry.finalEnvelopes::isEmpty);
+
+        assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+        assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+        assertThat(queue.isEmpty()).isFalse();
+        assertThat(outcomes).isEmpty();
+
+        ancestry.finalEnvelopes.add(envelope);
+        assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+        assertThat(outcomes).containsExactly(EnvelopeOutcome.UNKNOWN);
+        assertThat(queue.isEmpty()).isTrue();
+        assertThat(queue.getStatistics().outstandingCost()).isZero();
+        assertThat(queue.getStatistics().omittedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void includesEnvelopeAfterItsCopyFailsDespiteAFurtherCopy() {
+        Envelope envelope = envelopes.createEnvelope(0, 0, 1, 10);
+        submitEnvelope(envelope);
+        ancestry.copies.put(envelope, () -> false);
+        assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+
+        ancestry.copies.put(envelope, () -> true);
+        assertThat(queue.takeEnvelopes(ancestry)).containsExactly(envelope);
+    }
+
+    @Test
+    void takesEachGatewaysEnvelopesTogether() {
+        List<Envelope> arrivals = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+            arrivals.add(envelopes.createEnvelope(0, index % 2, index / 2, 1, 10));
+            submitEnvelope(arrivals.getLast());
+        }
+        assertThat(queue.takeEnvelopes(ancestry)).map(arrivals::indexOf).containsExactly(0, 2, 4, 1, 3, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,140,300", "5,140,300", "14,140,300", "2,140,30000", "14,1,30000", "14,140,30000"})
+    void acceptsLightMembersWhileOthersKeepTheQueueFull(int heavyMemberCount, int gatewayCount, int payloadBytes) {
+        Deque<List<Envelope>> openUnits = new ArrayDeque<>();
+        long sequence = 0;
+        for (int round = 0; round < 20; round++) {
+            for (int member = 1; member <= heavyMemberCount; member++) {
+                for (int gateway = 0, refusedCount = 0; refusedCount < gatewayCount; gateway++) {
+                    Envelope envelope =
+                            envelopes.createEnvelope(member, gateway % gatewayCount, sequence++, 1, payloadBytes);
+                    refusedCount = submitEnvelope(envelope) == AdmissionResult.ACCEPTED ? 0 : refusedCount + 1;
+                }
+            }
+            assertThat(submitEnvelopes(OWN_INDEX, 50)).isEqualTo(50);
+            assertThat(submitEnvelopes(0, 50)).isEqualTo(50);
+            clock.advanceTime(80);
+            openUnits.add(queue.takeEnvelopes(ancestry));
+            if (openUnits.size() > 6) {
+                List<Envelope> unit = openUnits.remove();
+                queue.completeEnvelopes(unit, Collections.nCopies(unit.size(), EnvelopeOutcome.FINAL));
+                queue.recordFinalEntries(unit.stream()
+                        .map(envelope -> TestEnvelopes.createEntry(
+                                envelope, envelope.getPayloads().getFirst()))
+                        .toList());
+            }
+        }
     }
 
     private AdmissionResult submitEnvelope(Envelope envelope) {

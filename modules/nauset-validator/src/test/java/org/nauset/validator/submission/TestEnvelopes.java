@@ -19,19 +19,27 @@ final class TestEnvelopes implements SigningKey {
 
     /** The client ID holds memberIndex. */
     Envelope createEnvelope(int memberIndex, long sequence, int payloadCount, int payloadBytes) {
+        return createEnvelope(memberIndex, 0, sequence, payloadCount, payloadBytes);
+    }
+
+    Envelope createEnvelope(int memberIndex, int gatewayIndex, long sequence, int payloadCount, int payloadBytes) {
         return Envelope.sign(
                 CONTEXT,
                 this,
                 EntryKind.INSTRUCTION,
                 false,
-                new Digest(memberIndex, 0, 0, 0),
+                new Digest(memberIndex, gatewayIndex, 0, 0),
                 sequence,
                 Collections.nCopies(payloadCount, Bytes.wrap(new byte[payloadBytes])));
     }
 
     /** Stands for an instruction of 300 bytes, whatever the envelope holds. */
     static Entry createEntry(Envelope envelope) {
-        return new Entry(0, EntryKind.INSTRUCTION, getMemberIndex(envelope), envelope.getClientId(), 0, 0, PAYLOAD);
+        return createEntry(envelope, PAYLOAD);
+    }
+
+    static Entry createEntry(Envelope envelope, Bytes payload) {
+        return new Entry(0, EntryKind.INSTRUCTION, getMemberIndex(envelope), envelope.getClientId(), 0, 0, payload);
     }
 
     static int getMemberIndex(Envelope envelope) {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.consensus.port.ForwardingEnvelopeQueue;
+import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.protocol.envelope.Envelope;
 
@@ -22,8 +23,8 @@ public final class CheckedEnvelopeQueue extends ForwardingEnvelopeQueue {
     }
 
     @Override
-    public List<Envelope> takeEnvelopes(long roundCount) {
-        List<Envelope> envelopes = super.takeEnvelopes(roundCount);
+    public List<Envelope> takeEnvelopes(UnitAncestry ancestry) {
+        List<Envelope> envelopes = super.takeEnvelopes(ancestry);
         if (!envelopes.isEmpty()) {
             takenLists.addLast(envelopes);
         }

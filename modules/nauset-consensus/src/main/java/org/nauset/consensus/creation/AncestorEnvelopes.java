@@ -1,0 +1,157 @@
+package org.nauset.consensus.creation;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.ledger.ClientRecord;
+import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * Indexes the sequence numbers in the recent ancestors of own units, so that an own unit need not repeat them. Only
+ * ancestors count: they are ordered no later than the own unit, and a forged copy in one exposes its creator. See
+ * journal/duplicate-skipping.md.
+ */
+public final class AncestorEnvelopes implements UnitAncestry {
+    /** The parents of a unit of round r are in block r or r + 1, unless they were late. */
+    private static final int ORDERING_DISTANCE = 2;
+
+    /** Bounds the memory while checkpoints stall. */
+    private static final int MAX_GENERATION_COUNT = 16;
+
+    /** Bounds the work for one own unit after this validator has skipped rounds. */
+    private static final int MAX_UNITS_PER_CREATOR = 3;
+
+    private record SequenceRange(
+            long firstSequence, long endSequence, @Nullable SequenceRange next) {}
+
+    /** The ancestors that one own unit has added. */
+    private final class Generation implements Copy {
+        final long round;
+        final Map<Digest, SequenceRange> rangesByGateway;
+
+        Generation(long round, int expectedGatewayCount) {
+            this.round = round;
+            rangesByGateway = HashMap.newHashMap(expectedGatewayCount);
+        }
+
+        @Override
+        public boolean isPending() {
+            return graph.getCertifiedHeight() < round + ORDERING_DISTANCE;
+        }
+
+        void addEnvelope(Envelope envelope) {
+            if (!envelope.getKind().isRegistration()) {
+                rangesByGateway.compute(
+                        envelope.getClientId(),
+                        (_, next) -> new SequenceRange(envelope.getFirstSequence(), envelope.getEndSequence(), next));
+            }
+        }
+
+        boolean containsCopy(Envelope envelope) {
+            for (SequenceRange range = rangesByGateway.get(envelope.getClientId());
+                    range != null;
+                    range = range.next()) {
+                if (range.firstSequence() <= envelope.getFirstSequence()
+                        && envelope.getEndSequence() <= range.endSequence()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private final UnitGraph graph;
+    private final ClientRegistry registry;
+    private final IntPredicate isFaulty;
+    /** By creator. */
+    private final long[] indexedRounds;
+
+    private final Deque<Generation> generations = new ArrayDeque<>();
+    private long admittedEnvelopeCount;
+
+    /** @param isFaulty true for a creator that is proven faulty, whose copies are ignored */
+    public AncestorEnvelopes(int validatorCount, UnitGraph graph, ClientRegistry registry, IntPredicate isFaulty) {
+        this.graph = graph;
+        this.registry = registry;
+        this.isFaulty = isFaulty;
+        indexedRounds = new long[validatorCount];
+    }
+
+    public void recordAdmittedUnit(AdmittedUnit unit) {
+        admittedEnvelopeCount += unit.getEnvelopeCount();
+    }
+
+    /** Call before the own unit of round takes its envelopes. */
+    void addParents(long round, List<UnitReference> strongParents, List<UnitReference> weakParents) {
+        Generation generation = new Generation(
+                round,
+                generations.isEmpty()
+                        ? 0
+                        : generations.getLast().rangesByGateway.size());
+        while (generations.size() >= MAX_GENERATION_COUNT
+                || (!generations.isEmpty() && !generations.getFirst().isPending())) {
+            // A held envelope may still refer to the generation.
+            generations.removeFirst().rangesByGateway.clear();
+        }
+        generations.add(generation);
+        strongParents.forEach(parent -> addParent(parent, generation));
+        weakParents.forEach(parent -> addParent(parent, generation));
+    }
+
+    @Override
+    public boolean isFinal(Envelope envelope) {
+        ClientRecord gateway = registry.findClient(envelope.getClientId());
+        if (gateway == null || envelope.getKind().isRegistration()) {
+            return false;
+        }
+        for (long sequence = envelope.getFirstSequence(); sequence < envelope.getEndSequence(); sequence++) {
+            if (!gateway.isSequenceFinal(sequence)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public @Nullable Copy findCopy(Envelope envelope) {
+        if (!envelope.getKind().isRegistration()) {
+            for (Generation generation : generations) {
+                if (generation.containsCopy(envelope)) {
+                    return generation;
+                }
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public long getAdmittedEnvelopeCount() {
+        return admittedEnvelopeCount;
+    }
+
+    /** Also adds the creator's earlier units that parent descends from. A payload that is only in the log is not read. */
+    private void addParent(UnitReference parent, Generation generation) {
+        int creator = parent.creator();
+        long skippedRound = Math.max(indexedRounds[creator], parent.round() - MAX_UNITS_PER_CREATOR);
+        indexedRounds[creator] = parent.round();
+        AdmittedUnit unit = isFaulty.test(creator) ? null : graph.findUnit(parent);
+        while (unit != null && unit.getReference().round() > skippedRound) {
+            if (graph.isCached(unit)) {
+                graph.loadEnvelopes(unit).forEach(generation::addEnvelope);
+            }
+            unit = unit.getHeader().strongParentCreators().get(creator)
+                    ? graph.findFirstUnit(unit.getReference().round() - 1, creator)
+                    : null;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.nauset.consensus.port;
+
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.envelope.Envelope;
+
+/** What precedes the next own unit in the order. Used on the consensus thread. */
+public interface UnitAncestry {
+    /** An ancestor's envelope with the same gateway and sequence numbers. Its signature may be unchecked. */
+    @FunctionalInterface
+    interface Copy {
+        /** Becomes false once the copy should be in a certified block, whether or not it has become final. */
+        boolean isPending();
+    }
+
+    /** Whether a block has used all of the envelope's sequence numbers. */
+    boolean isFinal(Envelope envelope);
+
+    @Nullable
+    Copy findCopy(Envelope envelope);
+
+    /** The envelopes in all units that have been admitted for verification since the start. */
+    long getAdmittedEnvelopeCount();
+}

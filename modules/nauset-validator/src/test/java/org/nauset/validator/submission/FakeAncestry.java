@@ -1,0 +1,29 @@
+package org.nauset.validator.submission;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.envelope.Envelope;
+
+public final class FakeAncestry implements UnitAncestry {
+    final Set<Envelope> finalEnvelopes = new HashSet<>();
+    final Map<Envelope, Copy> copies = new HashMap<>();
+    long admittedEnvelopeCount;
+
+    @Override
+    public boolean isFinal(Envelope envelope) {
+        return finalEnvelopes.contains(envelope);
+    }
+
+    @Override
+    public Copy findCopy(Envelope envelope) {
+        return copies.get(envelope);
+    }
+
+    @Override
+    public long getAdmittedEnvelopeCount() {
+        return admittedEnvelopeCount;
+    }
+}

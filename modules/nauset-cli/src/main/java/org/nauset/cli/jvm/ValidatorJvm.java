@@ -48,8 +48,7 @@ public final class ValidatorJvm {
      */
     public static ProcessBuilder createTrainingProcessBuilder(
             Path outputFile, String mainClass, List<String> arguments, Path logFile) {
-        List<String> options =
-                List.of("-XX:AOTCacheOutput=" + outputFile, "-XX:ActiveProcessorCount=4", "-Xms256m", "-Xmx1g");
+        List<String> options = List.of("-XX:AOTCacheOutput=" + outputFile, "-XX:ActiveProcessorCount=4", "-Xmx1g");
         ProcessBuilder builder = createBuilder(options, mainClass, arguments, logFile);
         builder.command().addAll(0, List.of("nice", "-n", "19"));
         // Standard output would fill the log with the results of the client commands.
@@ -67,7 +66,6 @@ public final class ValidatorJvm {
                 Math.clamp((memoryBytes >> 20) * 6 / 10 / localValidatorCount, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
         return List.of(
                 "-XX:ActiveProcessorCount=" + Math.max(MIN_PROCESSOR_COUNT, processorCount),
-                "-Xms" + heapMebibytes / 2 + "m",
                 "-Xmx" + heapMebibytes + "m");
     }
 

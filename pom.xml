@@ -5,7 +5,7 @@
 
   <groupId>org.nauset</groupId>
   <artifactId>nauset-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Nauset</name>
   <description>A leaderless Byzantine fault-tolerant ordering cluster.</description>
@@ -111,9 +111,9 @@
         <version>1.87</version>
       </dependency>
       <dependency>
-        <groupId>foundation.icon</groupId>
-        <artifactId>blst-java</artifactId>
-        <version>0.3.2</version>
+        <groupId>tech.pegasys</groupId>
+        <artifactId>jblst</artifactId>
+        <version>0.3.18</version>
       </dependency>
       <dependency>
         <groupId>com.google.protobuf</groupId>
@@ -220,6 +220,15 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/filtered-resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -266,6 +275,28 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <!-- Every jar in target/lib is on the class path, so none of another version may remain. -->
+          <execution>
+            <id>delete-runtime-jars</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>
         <artifactId>spotless-maven-plugin</artifactId>

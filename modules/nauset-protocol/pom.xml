@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.nauset</groupId>
     <artifactId>nauset-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
@@ -32,8 +32,8 @@
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
     <dependency>
-      <groupId>foundation.icon</groupId>
-      <artifactId>blst-java</artifactId>
+      <groupId>tech.pegasys</groupId>
+      <artifactId>jblst</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

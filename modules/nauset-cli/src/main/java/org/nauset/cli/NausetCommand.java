@@ -1,7 +1,6 @@
 package org.nauset.cli;
 
 import java.util.List;
-import java.util.Objects;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
 import org.nauset.cli.audit.ForksCommand;
@@ -15,6 +14,7 @@ import org.nauset.cli.demo.DemoCommand;
 import org.nauset.cli.enrolment.ClientCommand;
 import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.validator.ValidatorCommand;
+import org.nauset.validator.config.SoftwareVersion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -66,8 +66,7 @@ public final class NausetCommand {
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = NausetCommand.class.getPackage().getImplementationVersion();
-            return new String[] {"nauset " + Objects.requireNonNullElse(version, "(unpackaged)")};
+            return new String[] {"nauset " + SoftwareVersion.VERSION};
         }
     }
 }

@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import javax.management.ListenerNotFoundException;
 import javax.management.NotificationEmitter;
 import javax.management.NotificationListener;
+import org.nauset.validator.config.SoftwareVersion;
 
 /** Memory, open files, and CPU time of the process and of each thread pool. */
 public final class ProcessMetrics implements AutoCloseable {
@@ -50,6 +51,12 @@ public final class ProcessMetrics implements AutoCloseable {
         metrics.addBinder(new JvmMemoryMetrics());
         metrics.addBinder(new FileDescriptorMetrics());
         metrics.addBinder(new UptimeMetrics());
+        metrics.addGauge(
+                "software_version",
+                "Always 1; the label has the release.",
+                () -> 1,
+                "version",
+                SoftwareVersion.VERSION);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         metrics.addCounter(
                 "process_cpu_seconds",

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
 import org.nauset.validator.api.ServiceStatus;
+import org.nauset.validator.config.SoftwareVersion;
 import org.nauset.validator.config.ValidatorConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,11 @@ public final class Validator implements AutoCloseable {
     }
 
     private static Validator start(ValidatorConfig config, ValidatorExtensions extensions, Termination termination) {
+        LOGGER.info(
+                "validatorIndex={} starts with softwareVersion={}, maxHeapBytes={}",
+                config.validatorIndex(),
+                SoftwareVersion.VERSION,
+                Runtime.getRuntime().maxMemory());
         ResourceStack resources = new ResourceStack();
         try {
             StatusPublisher publisher =

@@ -53,6 +53,7 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
+import org.nauset.consensus.sync.HeldUnits;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.SyncServer;
 import org.nauset.consensus.sync.Synchronizer;
@@ -147,7 +148,8 @@ public final class ConsensusCore {
                 ownEnvelopes,
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
-        synchronizer = new Synchronizer(context, chain, peerHeights);
+        synchronizer = new Synchronizer(
+                context, chain, peerHeights, new HeldUnits(genesis, graph, pendingUnits, verification::isAttested));
         syncServer = new SyncServer(validatorCount, ports);
         statusExchange = new StatusExchange(context, graph, chain, creator, forks, alertSender);
     }
@@ -195,7 +197,8 @@ public final class ConsensusCore {
                 fetcher.handleReply(
                         peer, reply, admission.receiveParentList(reply.anchor(), reply.strongParentDigests()));
             case CheckpointShare share -> chain.handleShare(peer, share);
-            case Attestation attestation -> verification.handleAttestation(peer, attestation);
+            case Attestation attestation ->
+                verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
                 statusExchange.handleStatus(peer, status);
@@ -225,11 +228,9 @@ public final class ConsensusCore {
         if (canCreateUnit()) {
             deadlineMillis = Math.min(deadlineMillis, creator.createUnitIfDue());
         }
-        if (!synchronizer.isFarBehind()) {
+        if (synchronizer.isFollowingUnits()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
-            if (!synchronizer.isDownloadingNextBlock()) {
-                decideBatches();
-            }
+            decideBatches();
         }
         if (chain.executeBatch()) {
             deadlineMillis = context.getNowMillis();
@@ -348,7 +349,7 @@ public final class ConsensusCore {
                     header.weakParents());
             if (!forks.isMuted(header.creator())
                     && !state.getHistory().isOrdered(unit.getReference())
-                    && !synchronizer.isCoveredByDownloads(header.round())) {
+                    && synchronizer.shouldAttest(header.round())) {
                 verification.handleAdmittedUnit(unit);
                 ancestorEnvelopes.recordAdmittedUnit(unit);
             }

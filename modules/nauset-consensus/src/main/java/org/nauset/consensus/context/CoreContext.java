@@ -1,5 +1,6 @@
 package org.nauset.consensus.context;
 
+import java.util.random.RandomGenerator;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.port.CorePorts;
@@ -14,6 +15,11 @@ public record CoreContext(
 
     public int getValidatorCount() {
         return cluster.getValidatorCount();
+    }
+
+    /** Peers may see its outputs. Each purpose has its own sequence. */
+    public RandomGenerator createRandom(String purpose) {
+        return new UnpredictableRandom(settings.randomSeed(), purpose);
     }
 
     public long getNowMillis() {

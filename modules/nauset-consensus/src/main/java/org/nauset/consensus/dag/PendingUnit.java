@@ -37,6 +37,10 @@ public final class PendingUnit {
         return unit.getReference();
     }
 
+    public int getEnvelopeCount() {
+        return unit.envelopes().size();
+    }
+
     public long getReceivedMillis() {
         return receivedMillis;
     }

@@ -33,6 +33,11 @@ public abstract class ForwardingPeerNetwork implements PeerNetwork {
     }
 
     @Override
+    public long getReceivedBulkBytes(int peerIndex) {
+        return network.getReceivedBulkBytes(peerIndex);
+    }
+
+    @Override
     public void mutePeer(int peerIndex) {
         network.mutePeer(peerIndex);
     }

@@ -34,6 +34,9 @@ public interface PeerNetwork {
     /** The bytes that can still be queued on the live lane to peerIndex; 0 while the link is down. */
     long getSendCapacityBytes(int peerIndex);
 
+    /** The bytes ever received on the bulk lane from peerIndex, including those of an incomplete frame. */
+    long getReceivedBulkBytes(int peerIndex);
+
     /** Closes the links to a proven forker and refuses them from now on. */
     void mutePeer(int peerIndex);
 }

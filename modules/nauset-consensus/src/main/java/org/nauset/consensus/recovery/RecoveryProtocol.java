@@ -3,8 +3,8 @@ package org.nauset.consensus.recovery;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
@@ -31,7 +31,7 @@ public final class RecoveryProtocol {
     private final CoreContext context;
     private final SigningState signing;
     private final UnitGraph graph;
-    private final SplittableRandom random;
+    private final RandomGenerator random;
     /** By creator, the newest validly signed header seen, admitted or not. An own one is durable. */
     private final Map<Integer, SignedHeader> newestHeaders = new HashMap<>();
     /** By peer, the newest unit in its first reply; round 0 if it has none. */
@@ -45,7 +45,7 @@ public final class RecoveryProtocol {
         this.context = context;
         this.signing = signing;
         this.graph = graph;
-        random = new SplittableRandom(context.settings().randomSeed());
+        random = context.createRandom("recovery");
         nonce = random.nextLong();
         SignedHeader lastHeader = signing.getLastHeader();
         if (lastHeader != null) {

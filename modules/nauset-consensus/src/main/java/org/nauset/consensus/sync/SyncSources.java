@@ -1,18 +1,35 @@
 package org.nauset.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.protocol.genesis.Genesis;
 
-/** Rates peers as sources of bulk data. Each has at most one open download; one that lies or stalls is set aside. */
+/**
+ * Holds the open downloads, and rates peers as their sources. A request times out only by the time that its received bytes
+ * do not explain, so a reply on a slow link is not requested again. See journal/catch-up.md.
+ */
 final class SyncSources {
     static final long REQUEST_TIMEOUT_MILLIS = 3000;
+    /** The transport closes a connection on which one frame takes longer. */
+    static final long MAX_TRANSFER_MILLIS = 60_000;
+
+    /** A reply is slow by the fault of its source if it arrives at less than this rate... */
+    private static final long MIN_BYTES_PER_MILLISECOND = 16;
+    /** ...or this many times slower than the fastest recent one, which shows what the own link carries. */
+    private static final int MAX_SLOWDOWN_FACTOR = 8;
+
+    private static final long RATE_WINDOW_MILLIS = 10_000;
+    /** Each may hold the earlier parts of a block or snapshot. */
+    private static final int MAX_OVERDUE_DOWNLOADS = 8;
 
     /** Assumed for an untried peer: slower than a good source, so good ones are kept. */
     private static final long INITIAL_REPLY_MILLIS = 400;
@@ -20,26 +37,31 @@ final class SyncSources {
     private static final long FIRST_BACKOFF_MILLIS = 500;
     private static final long MAX_BACKOFF_MILLIS = 16_000;
 
+    enum Outcome {
+        SUPPLIED,
+        /** The peer lacks old data. It may hold other data, so it stays available but sorts after good sources. */
+        ABSENT,
+        FAILED
+    }
+
+    record Candidate(int peer, PeerStatus status) {}
+
     private static final class Source {
         long replyMillis = INITIAL_REPLY_MILLIS;
         long backoffMillis;
         long availableMillis = Long.MIN_VALUE;
-        long requestId;
-        long requestMillis;
-        long deadlineMillis;
-        boolean isBusy;
-        /** Backfill asks for no height up to this one until absentUntilMillis. */
-        long absentHeight;
-
-        long absentUntilMillis = Long.MIN_VALUE;
     }
 
     private final CoreContext context;
     private final PeerHeights peerHeights;
     private final List<Source> sources;
+    private final List<Download> downloads = new ArrayList<>();
     private final long continuationTimeoutMillis;
+    /** A peer that knew the next ID could answer before the request arrives, and so always be rated fastest. */
+    private final RandomGenerator requestIds;
 
-    private long nextRequestId;
+    private long fastestBytesPerMillisecond;
+    private long rateExpiryMillis = Long.MIN_VALUE;
 
     SyncSources(CoreContext context, PeerHeights peerHeights) {
         this.context = context;
@@ -47,25 +69,24 @@ final class SyncSources {
         sources =
                 Stream.generate(Source::new).limit(context.getValidatorCount()).toList();
         continuationTimeoutMillis = computeContinuationTimeoutMillis(context.getValidatorCount());
-        nextRequestId = context.settings().randomSeed();
+        requestIds = context.createRandom("request IDs");
     }
 
-    /** A timeout discards the earlier parts of a block or snapshot, so a later part may also wait for the source's budget. */
+    /** A later part of a block or snapshot may also wait for the source's budget. */
     static long computeContinuationTimeoutMillis(int validatorCount) {
         return REQUEST_TIMEOUT_MILLIS
                 + SyncServer.computeMaxWaitMillis(validatorCount, Genesis.computeFaultBound(validatorCount));
     }
 
-    record Candidate(int peer, PeerStatus status) {}
-
     /** The idle peers, fastest first. Ties start after the own index, so that lagging validators ask different peers. */
     List<Candidate> listCandidates() {
+        BitSet busyPeers = new BitSet();
+        listDownloads(Download.class).forEach(download -> busyPeers.set(download.peer));
         List<Candidate> candidates = new ArrayList<>();
         for (int offset = 1; offset < sources.size(); offset++) {
             int peer = (context.getOwnIndex() + offset) % sources.size();
             PeerStatus status = peerHeights.findStatus(peer);
-            Source source = sources.get(peer);
-            if (status != null && !source.isBusy && context.getNowMillis() >= source.availableMillis) {
+            if (status != null && !busyPeers.get(peer) && context.getNowMillis() >= sources.get(peer).availableMillis) {
                 candidates.add(new Candidate(peer, status));
             }
         }
@@ -73,56 +94,102 @@ final class SyncSources {
         return candidates;
     }
 
-    void sendRequest(int peer, LongFunction<PeerMessage> requestFactory) {
-        Source source = sources.get(peer);
-        source.deadlineMillis =
-                context.getNowMillis() + (source.isBusy ? continuationTimeoutMillis : REQUEST_TIMEOUT_MILLIS);
-        source.isBusy = true;
-        source.requestId = nextRequestId++;
-        source.requestMillis = context.getNowMillis();
-        context.ports().network().send(peer, requestFactory.apply(source.requestId));
+    /** The downloads of this type that are not overdue. */
+    <D extends Download> List<D> listDownloads(Class<D> type) {
+        return downloads.stream()
+                .filter(download -> download.state != Download.State.OVERDUE && type.isInstance(download))
+                .map(type::cast)
+                .toList();
     }
 
-    /** Returns true, once, for the reply to the peer's open request. */
-    boolean acceptReply(int peer, long requestId) {
-        Source source = sources.get(peer);
-        if (!source.isBusy || source.requestId != requestId) {
-            return false;
+    /** Starts a new download, or continues an answered one. */
+    void sendRequest(Download download, LongFunction<PeerMessage> requestFactory) {
+        boolean isContinuation = download.state == Download.State.ANSWERED;
+        if (!isContinuation) {
+            downloads.add(download);
         }
-        source.requestId = nextRequestId++;
-        source.replyMillis = (source.replyMillis + context.getNowMillis() - source.requestMillis) / 2;
-        return true;
+        download.state = Download.State.AWAITING_REPLY;
+        download.timeoutMillis = isContinuation ? continuationTimeoutMillis : REQUEST_TIMEOUT_MILLIS;
+        download.requestId = requestIds.nextLong();
+        download.requestMillis = context.getNowMillis();
+        download.initialReceivedBytes = context.ports().network().getReceivedBulkBytes(download.peer);
+        context.ports().network().send(download.peer, requestFactory.apply(download.requestId));
     }
 
-    boolean isOverdue(int peer) {
-        return context.getNowMillis() >= sources.get(peer).deadlineMillis;
+    /** Returns the download that awaits this reply, once. The caller must continue or finish it. */
+    <D extends Download> @Nullable D acceptReply(Class<D> type, int peer, long requestId) {
+        for (Download download : downloads) {
+            if (download.peer == peer
+                    && download.requestId == requestId
+                    && download.state != Download.State.ANSWERED
+                    && type.isInstance(download)) {
+                download.state = Download.State.ANSWERED;
+                recordReplyTime(download);
+                return type.cast(download);
+            }
+        }
+        return null;
     }
 
-    /** The peer has a gap at height too. It may hold later blocks, so it stays available but sorts after good sources. */
-    void recordAbsentBlock(int peer, long height) {
+    /** The age of the download's request, less the time, up to maxTransferMillis, that its received bytes explain. */
+    long computeWaitMillis(Download download, long maxTransferMillis) {
+        long bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, getFastestRate() / MAX_SLOWDOWN_FACTOR);
+        long transferMillis = Math.min(countReceivedBytes(download) / bytesPerMillisecond, maxTransferMillis);
+        return context.getNowMillis() - download.requestMillis - transferMillis;
+    }
+
+    /** Returns the downloads that have just become overdue. */
+    List<Download> expireRequests() {
+        List<Download> expired = downloads.stream()
+                .filter(download -> download.state == Download.State.AWAITING_REPLY
+                        && computeWaitMillis(download, MAX_TRANSFER_MILLIS) >= download.timeoutMillis)
+                .toList();
+        for (Download download : expired) {
+            download.state = Download.State.OVERDUE;
+            rateSource(download.peer, Outcome.FAILED);
+        }
+        downloads.removeAll(downloads.reversed().stream()
+                .filter(download -> download.state == Download.State.OVERDUE)
+                .skip(MAX_OVERDUE_DOWNLOADS)
+                .toList());
+        // Such a reply is lost.
+        downloads.removeIf(download -> download.state == Download.State.OVERDUE
+                && context.getNowMillis() - download.requestMillis > 2 * MAX_TRANSFER_MILLIS);
+        return expired;
+    }
+
+    void finishDownload(Download download, Outcome outcome) {
+        downloads.remove(download);
+        rateSource(download.peer, outcome);
+    }
+
+    private void recordReplyTime(Download download) {
+        long replyMillis = context.getNowMillis() - download.requestMillis;
+        Source source = sources.get(download.peer);
+        source.replyMillis = (source.replyMillis + replyMillis) / 2;
+        // A short reply may pass a slow link as a burst, so it proves no higher rate than a longer one of its size.
+        long bytesPerMillisecond = countReceivedBytes(download) / Math.max(replyMillis, INITIAL_REPLY_MILLIS);
+        if (bytesPerMillisecond >= getFastestRate()) {
+            fastestBytesPerMillisecond = bytesPerMillisecond;
+            rateExpiryMillis = context.getNowMillis() + RATE_WINDOW_MILLIS;
+        }
+    }
+
+    private long getFastestRate() {
+        return context.getNowMillis() < rateExpiryMillis ? fastestBytesPerMillisecond : 0;
+    }
+
+    private long countReceivedBytes(Download download) {
+        return context.ports().network().getReceivedBulkBytes(download.peer) - download.initialReceivedBytes;
+    }
+
+    private void rateSource(int peer, Outcome outcome) {
         Source source = sources.get(peer);
-        source.isBusy = false;
-        source.replyMillis = Math.max(source.replyMillis, INITIAL_REPLY_MILLIS + FIRST_BACKOFF_MILLIS);
-        source.absentHeight = height;
-        source.absentUntilMillis = context.getNowMillis() + MAX_BACKOFF_MILLIS;
-    }
-
-    /** The lowest height that backfill should request from candidate. */
-    long getFirstBackfillHeight(Candidate candidate) {
-        Source source = sources.get(candidate.peer());
-        return Math.max(
-                candidate.status().firstRetainedHeight(),
-                context.getNowMillis() < source.absentUntilMillis ? source.absentHeight + 1 : 1);
-    }
-
-    void finishDownload(int peer, boolean isSuccessful) {
-        Source source = sources.get(peer);
-        source.isBusy = false;
-        source.backoffMillis =
-                isSuccessful ? 0 : Math.clamp(2 * source.backoffMillis, FIRST_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+        long penaltyMillis = Math.clamp(2 * source.backoffMillis, FIRST_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+        source.backoffMillis = outcome == Outcome.FAILED ? penaltyMillis : 0;
         source.availableMillis = context.getNowMillis() + source.backoffMillis;
-        if (!isSuccessful) {
-            source.replyMillis = Math.max(source.replyMillis, INITIAL_REPLY_MILLIS + source.backoffMillis);
+        if (outcome != Outcome.SUPPLIED) {
+            source.replyMillis = Math.max(source.replyMillis, INITIAL_REPLY_MILLIS + penaltyMillis);
         }
     }
 }

@@ -1,8 +1,7 @@
 package org.nauset.consensus.sync;
 
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -10,21 +9,53 @@ import java.util.stream.LongStream;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
-import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
-import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.sync.SyncSources.Candidate;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Brings the certified height up to the peers' when the DAG alone does not, and then fills the gaps in the stored
- * history. It serves a restarted validator and one that has merely fallen behind alike.
+ * Brings the certified height up to the peers' when the DAG alone does not, and gives the spare capacity to {@link
+ * Backfill}. It serves a restarted validator and one that has merely fallen behind alike. See journal/catch-up.md.
+ *
+ * <p>{@link #selectState} holds every transition. The first matching row applies; "held" means that {@link HeldUnits}
+ * decide the next height.
+ *
+ * <pre>
+ * from                            condition                                       to
+ * any                             a snapshot behind, not held, in the first 3 s   AWAITING_SNAPSHOT
+ * any                             far behind, not held                            DOWNLOADING
+ * any                             a peer is ahead, no block for 600 ms            STALLED
+ * any                             far behind                                      REPLAYING
+ * REPLAYING                       lagging                                         REPLAYING
+ * AWAITING_SNAPSHOT, DOWNLOADING  below the target height                         DOWNLOADING
+ * any                                                                             FOLLOWING
+ * </pre>
  */
 public final class Synchronizer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Synchronizer.class);
+
+    private enum State {
+        /** Decides blocks from units, and attests. */
+        FOLLOWING,
+        /** The same, and also downloads the next blocks, because a unit or a share may never arrive. */
+        STALLED,
+        /** Decides blocks from units without attesting, which makes it faster than its peers. */
+        REPLAYING,
+        /** Downloads a snapshot, and none of the blocks that it will skip. */
+        AWAITING_SNAPSHOT,
+        /** Downloads the blocks whose units it has missed. Deciding them would check every gateway signature. */
+        DOWNLOADING
+    }
+
     /** Beyond this many blocks behind, fetching blocks is cheaper than fetching units and checking their signatures. */
-    private static final int LAG_BLOCKS = 24;
-    /** A peer is ahead and no block has been certified here for this long. */
+    private static final int FAR_BEHIND_BLOCKS = 24;
+    /** A validator that keeps up is at most about three blocks behind the cluster. */
+    private static final int LAG_BLOCKS = 5;
+
     private static final long STALL_MILLIS = 600;
-    /** The next block is requested from a second peer after this time. */
+    /** The next block is requested from a second peer once the first has sent nothing for about this long. */
     private static final long HEDGE_MILLIS = 600;
 
     /** After this long without the next block, a snapshot is requested too: the peers ahead may all have skipped it. */
@@ -43,226 +74,268 @@ public final class Synchronizer {
     private static final int MAX_BACKFILL_DOWNLOADS = 6;
     /** Bounds the blocks that wait for a lower one, and pauses downloads while the disk is behind. */
     private static final long WINDOW_BYTES = 48L << 20;
+    /** An own unit's fsync waits for the store's backlog, so backfill slows down above this size. */
+    private static final long MAX_BACKFILL_BACKLOG_BYTES = 8L << 20;
 
     private final CoreContext context;
     private final BlockChain chain;
     private final PeerHeights peerHeights;
+    private final HeldUnits heldUnits;
     private final SyncSources sources;
-    private final BlockDownloads downloads;
-    private final SnapshotDownload snapshotDownload;
-    private final BlockArchive archive;
+    private final BlockDownloads blockDownloads;
+    private final SnapshotDownloads snapshotDownloads;
+    private final Backfill backfill;
     private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
-    /** When each recent backfill block was appended; the archive shows it a little later. */
-    private final Map<Long, Long> backfilledMillis = new LinkedHashMap<>();
     /** The peers asked for a snapshot. It is cleared when they exceed f, and so include an honest one. */
     private final BitSet triedSnapshotSources = new BitSet();
-    /** Gaps can exist only up to this height. */
-    private long backfillHeight;
 
+    private State state = State.FOLLOWING;
+    /** Blocks are downloaded up to this height. */
     private long targetHeight;
-
     /** The cluster's height when this validator was last far behind. */
     private long catchUpHeight;
 
-    /** SNAPSHOT_WAIT_MILLIS after this validator found itself far behind; Long.MAX_VALUE while it is not. */
-    private long snapshotDeadlineMillis = Long.MAX_VALUE;
-
     private long behindSinceMillis;
-    private long fallbackMillis = Long.MIN_VALUE;
+    private long farBehindSinceMillis = Long.MAX_VALUE;
+    private long snapshotRetryMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
 
-    public Synchronizer(CoreContext context, BlockChain chain, PeerHeights peerHeights) {
+    public Synchronizer(CoreContext context, BlockChain chain, PeerHeights peerHeights, HeldUnits heldUnits) {
         this.context = context;
         this.chain = chain;
         this.peerHeights = peerHeights;
+        this.heldUnits = heldUnits;
         sources = new SyncSources(context, peerHeights);
-        downloads = new BlockDownloads(context, sources, this::handleVerifiedBlock);
-        snapshotDownload = new SnapshotDownload(context, sources, chain);
-        archive = context.ports().store().getArchive();
+        blockDownloads = new BlockDownloads(context, sources, this::handleDownloadResult);
+        snapshotDownloads = new SnapshotDownloads(context, sources, chain);
+        backfill = new Backfill(context, chain, sources, blockDownloads);
     }
 
     /** Call after the store is replayed. */
     public void start() {
-        backfillHeight = chain.getCertifiedHeight();
+        backfill.refreshNeededHeights();
         behindSinceMillis = context.getNowMillis();
     }
 
     public void handleBlockReply(int peer, BlockReply reply) {
-        downloads.handleReply(peer, reply);
+        blockDownloads.handleReply(peer, reply);
     }
 
     public void handleSnapshotReply(int peer, SnapshotReply reply) {
-        snapshotDownload.handleReply(peer, reply);
+        snapshotDownloads.handleReply(peer, reply);
         installSnapshotIfConfirmed();
     }
 
     /** Applies at most one downloaded block, so that other input is not starved. Returns when to call it again. */
     public long runStep() {
         long nowMillis = context.getNowMillis();
-        waitingBlocks.headMap(chain.getCertifiedHeight(), true).clear();
+        while (!waitingBlocks.isEmpty() && waitingBlocks.firstKey() <= chain.getCertifiedHeight()) {
+            backfill.storeBlock(waitingBlocks.pollFirstEntry().getValue());
+        }
         CertifiedBlock next = waitingBlocks.get(chain.getCertifiedHeight() + 1);
         if (next != null
-                && chain.offerFetchedBlock(next, next.getHeight() > peerHeights.getClusterHeight() - LAG_BLOCKS)) {
+                && chain.offerFetchedBlock(
+                        next, next.getHeight() > peerHeights.getClusterHeight() - FAR_BEHIND_BLOCKS)) {
+            waitingBlocks.remove(next.getHeight());
             return nowMillis;
         }
         if (nowMillis >= nextPollMillis) {
+            peerHeights.refreshHeights();
+            installSnapshotIfConfirmed();
+            expireRequests();
+            updateState(nowMillis);
+            startDownloads();
             nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
-            startDownloads(nowMillis);
         }
         return nextPollMillis;
     }
 
-    /** True while downloaded blocks will overtake anything decided here, so that deciding and fetching units is waste. */
     public boolean isFarBehind() {
-        return peerHeights.getClusterHeight() > chain.getDecidedHeight() + LAG_BLOCKS;
+        return peerHeights.getClusterHeight() > chain.getDecidedHeight() + FAR_BEHIND_BLOCKS;
     }
 
-    /**
-     * True while the next block is one that a catch-up downloads, and blocks keep arriving. Deciding it here would check
-     * signatures whose attestations this validator missed, and the downloaded blocks and its next unit would wait for that.
-     */
-    public boolean isDownloadingNextBlock() {
-        return chain.getDecidedHeight() < catchUpHeight
-                && context.getNowMillis() < chain.getCertifiedMillis() + STALL_MILLIS;
+    /** False while downloads will overtake anything decided here, so that deciding and fetching units is waste. */
+    public boolean isFollowingUnits() {
+        return state != State.AWAITING_SNAPSHOT && state != State.DOWNLOADING;
     }
 
-    /** True if downloaded blocks will most likely hold the units of round, so that attesting to them is waste. */
-    public boolean isCoveredByDownloads(long round) {
-        return isFarBehind() || round < catchUpHeight;
+    /** False while this validator needs its CPU to catch up, and for rounds that its peers ordered meanwhile. */
+    public boolean shouldAttest(long round) {
+        return state != State.REPLAYING && round >= catchUpHeight;
     }
 
     /** The lowest height that backfill has yet to store, or 0. */
     public long getMissingBlockHeight() {
-        long height = archive.findMissingHeight(1);
-        return height <= backfillHeight ? height : 0;
+        return backfill.getMissingBlockHeight();
     }
 
-    private void startDownloads(long nowMillis) {
-        peerHeights.refreshHeights();
-        installSnapshotIfConfirmed();
-        downloads.expireDownloads();
-        snapshotDownload.expireDownload();
-        backfilledMillis.values().removeIf(millis -> millis < nowMillis - SyncSources.REQUEST_TIMEOUT_MILLIS);
+    /** Applies and logs every transition, and sets the target height for the new state. */
+    private void updateState(long nowMillis) {
         if (peerHeights.getHighestHeight() <= chain.getCertifiedHeight()) {
             behindSinceMillis = nowMillis;
         }
+        farBehindSinceMillis = isFarBehind() ? Math.min(farBehindSinceMillis, nowMillis) : Long.MAX_VALUE;
         if (isFarBehind()) {
             catchUpHeight = peerHeights.getClusterHeight();
-            snapshotDeadlineMillis = Math.min(snapshotDeadlineMillis, nowMillis + SNAPSHOT_WAIT_MILLIS);
-        } else {
-            snapshotDeadlineMillis = Long.MAX_VALUE;
+            targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, catchUpHeight) - 1;
         }
-        boolean isStalled = nowMillis >= getProgressMillis() + STALL_MILLIS;
-        if (isStalled || isFarBehind()) {
+        State nextState = selectState(nowMillis);
+        if (nextState != state) {
+            LOGGER.debug(
+                    "state={} follows {} at certifiedHeight={}, clusterHeight={}",
+                    nextState,
+                    state,
+                    chain.getCertifiedHeight(),
+                    peerHeights.getClusterHeight());
+            state = nextState;
+        }
+        if (state == State.REPLAYING) {
+            targetHeight = 0;
+        } else if (state == State.STALLED) {
             // A single claim may be a lie, so it extends the target only a little.
             targetHeight = Math.max(
-                    peerHeights.getClusterHeight(),
-                    Math.min(peerHeights.getHighestHeight(), chain.getCertifiedHeight() + LAG_BLOCKS));
+                    Math.min(peerHeights.getClusterHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS),
+                    Math.min(peerHeights.getHighestHeight(), chain.getCertifiedHeight() + FAR_BEHIND_BLOCKS));
         }
-        if (context.ports().store().getBacklogBytes() > WINDOW_BYTES) {
-            return;
+    }
+
+    private State selectState(long nowMillis) {
+        boolean isBelowTarget = chain.getDecidedHeight() < targetHeight;
+        if (isFarBehind() && isBelowTarget) {
+            return isSnapshotBehind(peerHeights.getClusterHeight())
+                            && nowMillis - farBehindSinceMillis < SNAPSHOT_WAIT_MILLIS
+                    ? State.AWAITING_SNAPSHOT
+                    : State.DOWNLOADING;
         }
-        boolean isCatchingUp = chain.getCertifiedHeight() < targetHeight;
-        boolean isBackfilling = chain.getCertifiedHeight() >= Math.min(targetHeight, peerHeights.getClusterHeight())
-                && getMissingBlockHeight() != 0;
-        if (isCatchingUp || isBackfilling) {
-            for (SyncSources.Candidate candidate : sources.listCandidates()) {
-                if (!(isCatchingUp && requestCatchUp(candidate)) && isBackfilling) {
-                    requestBackfill(candidate);
-                }
-            }
+        if (getStallMillis() >= STALL_MILLIS) {
+            return State.STALLED;
         }
+        if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
+            return State.REPLAYING;
+        }
+        return !isFollowingUnits() && isBelowTarget ? State.DOWNLOADING : State.FOLLOWING;
+    }
+
+    private boolean isLagging() {
+        return peerHeights.getClusterHeight() > chain.getCertifiedHeight() + LAG_BLOCKS;
+    }
+
+    /** True if a peer at peerHeight has a snapshot that saves more than a few blocks. */
+    private boolean isSnapshotBehind(long peerHeight) {
+        return peerHeight
+                > chain.getDecidedHeight() + context.cluster().getParameters().snapshotInterval() + FAR_BEHIND_BLOCKS;
+    }
+
+    /** The time since this validator last certified a block or had no peer ahead. */
+    private long getStallMillis() {
+        return context.getNowMillis() - Math.max(behindSinceMillis, chain.getCertifiedMillis());
     }
 
     private void installSnapshotIfConfirmed() {
-        if (snapshotDownload.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
-            backfillHeight = chain.getCertifiedHeight();
-            fallbackMillis = Long.MIN_VALUE;
+        if (snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
+            backfill.refreshNeededHeights();
+            snapshotRetryMillis = Long.MIN_VALUE;
+            nextPollMillis = Long.MIN_VALUE;
         }
     }
 
-    /** When this validator last certified a block or had no peer ahead. */
-    private long getProgressMillis() {
-        return Math.max(behindSinceMillis, chain.getCertifiedMillis());
+    private void expireRequests() {
+        for (Download expired : sources.expireRequests()) {
+            if (expired instanceof BlockDownload download) {
+                handleDownloadResult(download, List.of());
+            }
+        }
+    }
+
+    private void startDownloads() {
+        long backlogBytes = context.ports().store().getBacklogBytes();
+        if (backlogBytes > WINDOW_BYTES) {
+            return;
+        }
+        if (chain.getCertifiedHeight() < targetHeight || isFarBehind()) {
+            for (Candidate candidate : sources.listCandidates()) {
+                if (!requestSnapshot(candidate) && state != State.AWAITING_SNAPSHOT) {
+                    requestBlocks(candidate);
+                }
+            }
+        }
+        boolean isCatchingUp =
+                isFarBehind() || chain.getCertifiedHeight() < Math.min(targetHeight, peerHeights.getClusterHeight());
+        if (!isCatchingUp) {
+            backfill.startDownloads(
+                    isLagging() || backlogBytes > MAX_BACKFILL_BACKLOG_BYTES ? 1 : MAX_BACKFILL_DOWNLOADS);
+        }
     }
 
     /** Returns true if it started a download from the candidate. */
-    private boolean requestCatchUp(SyncSources.Candidate candidate) {
-        PeerStatus status = candidate.status();
-        long nextHeight = chain.getCertifiedHeight() + 1;
-        long reachedHeight = Math.min(status.certifiedHeight(), peerHeights.getClusterHeight());
-        int snapshotInterval = context.cluster().getParameters().snapshotInterval();
-        long nowMillis = context.getNowMillis();
-        boolean isSnapshotAhead = reachedHeight > chain.getDecidedHeight() + snapshotInterval + LAG_BLOCKS;
-        boolean needsSnapshot =
-                (isSnapshotAhead && nowMillis < snapshotDeadlineMillis) || status.firstRetainedHeight() > nextHeight;
+    private boolean requestSnapshot(Candidate candidate) {
+        long reachedHeight = Math.min(candidate.status().certifiedHeight(), peerHeights.getClusterHeight());
+        boolean isUseful = isSnapshotBehind(reachedHeight)
+                || (reachedHeight > chain.getCertifiedHeight() && getStallMillis() >= SNAPSHOT_FALLBACK_MILLIS);
+        boolean isOnlyChoice = (isUseful && state == State.AWAITING_SNAPSHOT) || hasRemovedNextBlock(candidate);
         // A liar that serves blocks fastest is the first candidate, and must not receive every retry.
-        boolean isRetryDue = isSnapshotAhead
-                && nowMillis >= fallbackMillis + SNAPSHOT_WAIT_MILLIS
+        boolean isRetryDue = isUseful
+                && context.getNowMillis() >= snapshotRetryMillis
                 && !triedSnapshotSources.get(candidate.peer());
-        boolean isFallbackDue = reachedHeight >= nextHeight
-                && nowMillis >= Math.max(fallbackMillis, getProgressMillis()) + SNAPSHOT_FALLBACK_MILLIS;
-        if ((needsSnapshot || isRetryDue || isFallbackDue) && !snapshotDownload.isRunning()) {
-            // A peer that falsely claims to have removed the next block must not postpone the fallback.
-            if (!needsSnapshot) {
-                fallbackMillis = nowMillis;
-            }
-            startSnapshotDownload(candidate.peer());
-            return true;
-        }
-        if (needsSnapshot) {
+        if (!(isOnlyChoice || isRetryDue) || snapshotDownloads.isRunning()) {
             return false;
         }
-        long windowBlocks = Math.clamp(WINDOW_BYTES / downloads.getRecentBlockBytes(), 2, 1024);
-        long lastHeight = Math.min(Math.min(targetHeight, status.certifiedHeight()), nextHeight + windowBlocks);
-        LongPredicate isNeeded = height -> height <= lastHeight
-                && !waitingBlocks.containsKey(height)
-                && !downloads.isRequested(height, height == nextHeight ? HEDGE_MILLIS : Long.MAX_VALUE);
-        // The next block may exceed the limit, so that stalling sources cannot hold every download.
-        long firstHeight = LongStream.rangeClosed(
-                        nextHeight, downloads.getDownloadCount() < MAX_DOWNLOADS ? lastHeight : nextHeight)
-                .filter(isNeeded)
-                .findFirst()
-                .orElse(0);
-        if (firstHeight != 0) {
-            downloads.startDownload(candidate.peer(), firstHeight, isNeeded, /* isBackfill= */ false);
+        // A peer that falsely claims to have removed the next block must not postpone the retries.
+        if (!isOnlyChoice) {
+            snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
         }
-        return firstHeight != 0;
-    }
-
-    private void startSnapshotDownload(int peer) {
-        triedSnapshotSources.set(peer);
+        triedSnapshotSources.set(candidate.peer());
         if (triedSnapshotSources.cardinality() > context.cluster().getGenesis().getFaultBound()) {
             triedSnapshotSources.clear();
         }
-        snapshotDownload.startDownload(peer);
+        snapshotDownloads.startDownload(candidate.peer());
+        return true;
     }
 
-    private void requestBackfill(SyncSources.Candidate candidate) {
-        if (downloads.getDownloadCount() >= MAX_BACKFILL_DOWNLOADS) {
+    private boolean hasRemovedNextBlock(Candidate candidate) {
+        return candidate.status().firstRetainedHeight() > chain.getCertifiedHeight() + 1;
+    }
+
+    private void requestBlocks(Candidate candidate) {
+        if (hasRemovedNextBlock(candidate)) {
             return;
         }
-        long lastHeight = Math.min(backfillHeight, candidate.status().certifiedHeight());
-        LongPredicate isNeeded = height -> height <= lastHeight
-                && !backfilledMillis.containsKey(height)
-                && !downloads.isRequested(height, Long.MAX_VALUE)
-                && archive.findMissingHeight(height) == height;
-        long height = archive.findMissingHeight(sources.getFirstBackfillHeight(candidate));
-        while (height <= lastHeight && !isNeeded.test(height)) {
-            height = archive.findMissingHeight(height + 1);
-        }
-        if (height <= lastHeight) {
-            downloads.startDownload(candidate.peer(), height, isNeeded, /* isBackfill= */ true);
+        List<BlockDownload> running = sources.listDownloads(BlockDownload.class);
+        long nextHeight = chain.getCertifiedHeight() + 1;
+        long windowBlocks = Math.clamp(WINDOW_BYTES / blockDownloads.getRecentBlockBytes(), 2, 1024);
+        // The next block may exceed MAX_DOWNLOADS, so that stalling sources cannot hold every download.
+        long lastHeight = Math.min(
+                Math.min(targetHeight, candidate.status().certifiedHeight()),
+                nextHeight + (running.size() < MAX_DOWNLOADS ? windowBlocks : 0));
+        LongPredicate isNeeded = height -> !waitingBlocks.containsKey(height)
+                && running.stream()
+                        .noneMatch(download ->
+                                download.coversHeight(height) && !(height == nextHeight && needsHedge(download)));
+        long[] heights = LongStream.rangeClosed(nextHeight, lastHeight)
+                .dropWhile(isNeeded.negate())
+                .takeWhile(isNeeded)
+                .limit(blockDownloads.getMaxBlockCount())
+                .toArray();
+        if (heights.length > 0) {
+            blockDownloads.sendRequest(
+                    new BlockDownload(candidate.peer(), heights[0], heights.length, /* isBackfill= */ false));
         }
     }
 
-    private void handleVerifiedBlock(CertifiedBlock block) {
-        if (block.getHeight() > chain.getCertifiedHeight()) {
-            waitingBlocks.put(block.getHeight(), block);
-        } else if (block.getHeight() <= backfillHeight) {
-            context.ports().store().appendFetchedBlock(block);
-            backfilledMillis.put(block.getHeight(), context.getNowMillis());
+    /** The cluster may be waiting for a validator that is not far behind, so a slow reply earns its source little time. */
+    private boolean needsHedge(BlockDownload download) {
+        long maxTransferMillis = isFarBehind() ? SyncSources.MAX_TRANSFER_MILLIS : SyncSources.REQUEST_TIMEOUT_MILLIS;
+        return download.state == Download.State.AWAITING_REPLY
+                && sources.computeWaitMillis(download, maxTransferMillis) >= HEDGE_MILLIS;
+    }
+
+    private void handleDownloadResult(BlockDownload download, List<CertifiedBlock> blocks) {
+        if (download.isBackfill) {
+            backfill.recordResult(download, !blocks.isEmpty());
         }
-        nextPollMillis = Long.MIN_VALUE;
+        for (CertifiedBlock block : blocks) {
+            waitingBlocks.put(block.getHeight(), block);
+            nextPollMillis = Long.MIN_VALUE;
+        }
     }
 }

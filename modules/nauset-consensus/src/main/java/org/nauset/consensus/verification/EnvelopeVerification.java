@@ -98,14 +98,20 @@ public final class EnvelopeVerification {
         return forgers.get(validatorIndex);
     }
 
-    public void handleAttestation(int peer, Attestation attestation) {
+    public boolean isAttested(UnitReference unit) {
+        return attestations.isAttested(unit);
+    }
+
+    /** @param clusterHeight a lagging validator keeps attestations up to it, for the units that are still pending */
+    public void handleAttestation(int peer, Attestation attestation, long clusterHeight) {
         if (!settings.tuning().sharesVerification()) {
             return;
         }
         long nowMillis = ports.clock().getMonotonicMillis();
+        long reachedRound = Math.max(graph.getHighestRound(), Math.min(clusterHeight, graph.getCeiling()));
         for (UnitReference unit : attestation.units()) {
             if (unit.round() >= graph.getCertifiedHeight() - ATTESTATION_ROUNDS
-                    && unit.round() <= graph.getHighestRound() + ATTESTATION_ROUNDS) {
+                    && unit.round() <= reachedRound + ATTESTATION_ROUNDS) {
                 attestations.addAttestation(peer, unit);
                 assignment.recordActivity(peer, nowMillis);
                 UnitVerdicts verdicts = findVerdicts(unit);

@@ -326,6 +326,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             int receivedBytes = ((ByteBuf) message).readableBytes();
             if (session != null) {
                 session.link().statistics.receivedBytes.add(receivedBytes);
+                session.link().receivedBytes.add(receivedBytes);
                 consumeTokens(session.link(), session.link().byteLimit, receivedBytes);
             } else if ((handshakeBytes += receivedBytes) > MAX_HANDSHAKE_BYTES) {
                 closeConnection("the handshake exceeded maxBytes=" + MAX_HANDSHAKE_BYTES);

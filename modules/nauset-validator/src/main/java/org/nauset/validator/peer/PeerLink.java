@@ -2,6 +2,7 @@ package org.nauset.validator.peer;
 
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerVersion;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class PeerLink {
     final RateLimit frameLimit;
     final RateLimit byteLimit;
     final PeerStatistics statistics;
+    final LongAdder receivedBytes = new LongAdder();
 
     private final PeerConnector connector;
     private final boolean isLowerIndex;

@@ -107,6 +107,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public long getReceivedBulkBytes(int peerIndex) {
+        return getLink(peerIndex, Lane.BULK).receivedBytes.sum();
+    }
+
+    @Override
     public void mutePeer(int peerIndex) {
         if (peerIndex != ownIndex) {
             for (Lane lane : Lane.values()) {

@@ -24,6 +24,7 @@ final class Lane {
     /** The part of unsentFrameBytes that has passed the bandwidth limits. */
     private long transmittedBytes;
 
+    private long receivedBytes;
     private boolean isTransmitting;
     private int stallCount;
     private boolean isDeliveryScheduled;
@@ -56,6 +57,7 @@ final class Lane {
             unsentFrameBytes += frame.encoded.getLength();
             transmitChunk();
         } else {
+            receivedBytes += stallCount > 0 ? 0 : frame.encoded.getLength();
             startTransit(frame, delayMicros);
         }
         return true;
@@ -66,6 +68,11 @@ final class Lane {
         stallCount += change;
         transmitChunk();
         scheduleDelivery();
+    }
+
+    /** Includes the part of a frame that has passed the bandwidth limits. */
+    long getReceivedBytes() {
+        return receivedBytes + transmittedBytes;
     }
 
     int getFrameCount() {
@@ -103,6 +110,7 @@ final class Lane {
             UnsentFrame sent = unsentFrames.remove();
             transmittedBytes -= sent.frame().encoded.getLength();
             unsentFrameBytes -= sent.frame().encoded.getLength();
+            receivedBytes += sent.frame().encoded.getLength();
             startTransit(sent.frame(), sent.delayMicros());
         }
         isTransmitting = false;

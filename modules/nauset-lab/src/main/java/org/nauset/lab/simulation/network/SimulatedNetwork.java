@@ -120,6 +120,11 @@ public final class SimulatedNetwork {
             }
 
             @Override
+            public long getReceivedBulkBytes(int peerIndex) {
+                return links[peerIndex][sender].bulkLane.getReceivedBytes();
+            }
+
+            @Override
             public void mutePeer(int peerIndex) {
                 links[sender][peerIndex].isRecipientMuted = true;
                 closeConnection(sender, peerIndex);

@@ -1,0 +1,24 @@
+package org.nauset.consensus.sync;
+
+/** A series of requests to one peer, each sent after the reply to the previous one. Only {@link SyncSources} changes it. */
+abstract class Download {
+    enum State {
+        AWAITING_REPLY,
+        /** Other peers may be asked for the same data, but a late reply is still used. */
+        OVERDUE,
+        /** The reply is being processed. */
+        ANSWERED
+    }
+
+    final int peer;
+    State state = State.AWAITING_REPLY;
+    long requestId;
+    long requestMillis;
+    long timeoutMillis;
+    /** The bulk bytes received from the peer before the request. */
+    long initialReceivedBytes;
+
+    Download(int peer) {
+        this.peer = peer;
+    }
+}

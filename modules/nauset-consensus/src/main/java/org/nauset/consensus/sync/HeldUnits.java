@@ -1,0 +1,62 @@
+package org.nauset.consensus.sync;
+
+import java.util.function.Predicate;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.PendingUnit;
+import org.nauset.consensus.dag.PendingUnits;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * Estimates which heights are cheaper to decide than to download: those whose units have arrived with their attestations.
+ * Downloading such a block would receive and log its payloads a second time. A wrong estimate costs only time.
+ */
+public final class HeldUnits {
+    /** The block at height h takes most of its units from round h - 1, and is usually decided by round h + 3. */
+    private static final int ROUNDS_PER_DECISION = 5;
+
+    private final Genesis genesis;
+    private final UnitGraph graph;
+    private final PendingUnits pendingUnits;
+    private final Predicate<UnitReference> isAttested;
+
+    public HeldUnits(Genesis genesis, UnitGraph graph, PendingUnits pendingUnits, Predicate<UnitReference> isAttested) {
+        this.genesis = genesis;
+        this.graph = graph;
+        this.pendingUnits = pendingUnits;
+        this.isAttested = isAttested;
+    }
+
+    /** The lowest height from firstHeight to lastHeight that the held units decide, or lastHeight + 1. */
+    long findDecidableHeight(long firstHeight, long lastHeight) {
+        long height = firstHeight;
+        for (long round = firstHeight - 1; height <= lastHeight && round <= graph.getCeiling(); round++) {
+            if (!hasQuorum(round)) {
+                height = round + 2;
+            } else if (round - (height - 1) + 1 == ROUNDS_PER_DECISION) {
+                return height;
+            }
+        }
+        return lastHeight + 1;
+    }
+
+    private boolean hasQuorum(long round) {
+        int missingCount = 0;
+        for (int creator = 0; creator < genesis.getValidatorCount(); creator++) {
+            if (!isHeld(round, creator) && ++missingCount > genesis.getFaultBound()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isHeld(long round, int creator) {
+        AdmittedUnit admitted = graph.findFirstUnit(round, creator);
+        if (admitted != null) {
+            return admitted.getEnvelopeCount() == 0 || isAttested.test(admitted.getReference());
+        }
+        PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
+        return pending != null && (pending.getEnvelopeCount() == 0 || isAttested.test(pending.getReference()));
+    }
+}

@@ -307,6 +307,7 @@ public final class BlockChain {
 
     private void setCertifiedTip(BlockHeader header) {
         certifiedTip = new Tip(header);
+        state.getLedger().setCertifiedEndPosition(header.getEndPosition());
         certifiedMillis = ports.clock().getMonotonicMillis();
         if (builtTip.height() < header.height()) {
             builtTip = certifiedTip;

@@ -24,6 +24,11 @@ public final class ClientRecord {
     /** The final sequence numbers above lowestOpenSequence. Null while there is none, as for most gateways. */
     private @Nullable SequenceRuns finalSequences;
 
+    // These two fields are local, not part of a snapshot. The monitor of this object guards them.
+    private long lastPosition = -1;
+    /** The ordinal of the newest entry that was executed when all earlier ones were certified. */
+    private long minCertifiedEntryCount;
+
     ClientRecord(ClientIdentity identity, SignatureSchemes schemes) {
         id = identity.computeId();
         this.identity = identity;
@@ -83,11 +88,17 @@ public final class ClientRecord {
         return sequence != lowestOpenSequence && !isFinal(sequence - 1) && !isFinal(sequence + 1);
     }
 
-    void applyEntry(Entry entry) {
+    synchronized long getMinCertifiedEntryCount(long certifiedEndPosition) {
+        return lastPosition < certifiedEndPosition ? nextOrdinal : minCertifiedEntryCount;
+    }
+
+    synchronized void applyEntry(Entry entry, long certifiedEndPosition) {
         if (entry.ordinal() != nextOrdinal) {
             throw new IllegalStateException(
                     "ordinal=" + entry.ordinal() + " at position=" + entry.position() + "; expected " + nextOrdinal);
         }
+        minCertifiedEntryCount = getMinCertifiedEntryCount(certifiedEndPosition);
+        lastPosition = entry.position();
         nextOrdinal = entry.ordinal() + 1;
         if (entry.kind() == EntryKind.REVOCATION) {
             isRevoked = true;
@@ -124,7 +135,7 @@ public final class ClientRecord {
         }
     }
 
-    private synchronized void markFinal(long sequence) {
+    private void markFinal(long sequence) {
         if (sequence != lowestOpenSequence) {
             addFinalRange(sequence, sequence + 1);
         } else if (finalSequences == null) {

@@ -30,6 +30,7 @@ public final class ClientRegistry {
     private final int[] gapCounts;
 
     private final int maxGapsPerMember;
+    private volatile long certifiedEndPosition;
 
     ClientRegistry(ClusterContext cluster, int maxGapsPerMember) {
         this.maxGapsPerMember = maxGapsPerMember;
@@ -42,6 +43,12 @@ public final class ClientRegistry {
 
     public @Nullable ClientRecord findClient(Digest id) {
         return recordsById.get(id);
+    }
+
+    /** A lower bound on the client's certified entries. It is exact unless one of its entries awaits a checkpoint. */
+    public long getMinCertifiedEntryCount(Digest id) {
+        ClientRecord client = recordsById.get(id);
+        return client == null ? 0 : client.getMinCertifiedEntryCount(certifiedEndPosition);
     }
 
     /** Checks the gateway's signature, or for a registration the member's signature and the subject's key. */
@@ -70,6 +77,10 @@ public final class ClientRegistry {
         return client != null && client.getIdentity().role() == ClientRole.GATEWAY ? client : null;
     }
 
+    void setCertifiedEndPosition(long position) {
+        certifiedEndPosition = position;
+    }
+
     boolean isFull(ClientIdentity identity) {
         return getCounts(identity.role())[identity.memberIndex()]
                 >= cluster.getParameters().getMaxClientsPerMember(identity.role());
@@ -83,7 +94,7 @@ public final class ClientRegistry {
 
     void applyEntry(ClientRecord client, Entry entry) {
         int previousGapCount = client.getGapCount();
-        client.applyEntry(entry);
+        client.applyEntry(entry, certifiedEndPosition);
         gapCounts[client.getIdentity().memberIndex()] += client.getGapCount() - previousGapCount;
     }
 

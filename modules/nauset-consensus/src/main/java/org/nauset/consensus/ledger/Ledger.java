@@ -79,6 +79,11 @@ public final class Ledger {
         nextPosition++;
     }
 
+    /** @param position the position after the last certified entry */
+    public void setCertifiedEndPosition(long position) {
+        registry.setCertifiedEndPosition(position);
+    }
+
     public long getNextPosition() {
         return nextPosition;
     }

@@ -81,11 +81,16 @@ public final class ApiMessages {
         for (Receipt receipt : receipts) {
             ByteWriter leaf = new ByteWriter(EntryLeaf.SIZE_BYTES);
             receipt.leaf().write(leaf);
-            batch.addProofs(LeafProof.newBuilder()
-                    .setLeaf(toByteString(leaf.toBytes()))
-                    .setMerklePath(toByteString(receipt.merklePath())));
+            batch.addProofs(encodeProof(leaf.toBytes(), receipt.merklePath()));
         }
         return batch.build();
+    }
+
+    public static LeafProof encodeProof(Bytes encodedLeaf, Bytes merklePath) {
+        return LeafProof.newBuilder()
+                .setLeaf(toByteString(encodedLeaf))
+                .setMerklePath(toByteString(merklePath))
+                .build();
     }
 
     /**

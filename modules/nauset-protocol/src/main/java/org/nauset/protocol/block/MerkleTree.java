@@ -14,38 +14,61 @@ import org.nauset.protocol.encoding.MalformedException;
  * root of an empty tree is the zero digest.
  */
 public final class MerkleTree {
-    /** Each level holds its nodes' bytes in one array, which keeps the tree cheap for the garbage collector. */
-    private final List<Bytes> levels = new ArrayList<>();
+    /** The encoded leaves, so that a receipt needs no payload. */
+    private final Bytes leaves;
+    /**
+     * The levels above the leaf digests, of which a path needs only one. Each holds its nodes' bytes in one array, which
+     * keeps the tree cheap for the garbage collector.
+     */
+    private final List<Bytes> upperLevels = new ArrayList<>();
+
+    private final Digest root;
 
     /** Hashes every payload. */
     public MerkleTree(List<Entry> entries) {
-        ByteWriter leaves = new ByteWriter(entries.size() * Digest.SIZE_BYTES);
+        ByteWriter leafWriter = new ByteWriter(Math.multiplyExact(entries.size(), EntryLeaf.SIZE_BYTES));
         for (Entry entry : entries) {
-            leaves.writeDigest(entry.computeLeaf().computeDigest());
+            entry.computeLeaf().write(leafWriter);
         }
-        Bytes level = leaves.toBytes();
-        levels.add(level);
+        leaves = leafWriter.toBytes();
+        ByteWriter leafDigests = new ByteWriter(entries.size() * Digest.SIZE_BYTES);
+        for (int index = 0; index < entries.size(); index++) {
+            leafDigests.writeDigest(computeLeafDigest(index));
+        }
+        Bytes level = leafDigests.toBytes();
         while (level.getLength() > Digest.SIZE_BYTES) {
             level = computeParentLevel(level);
-            levels.add(level);
+            upperLevels.add(level);
         }
+        root = level.isEmpty() ? Digest.ZERO : Digest.decode(level);
     }
 
     public Digest getRoot() {
-        Bytes top = levels.get(levels.size() - 1);
-        return top.isEmpty() ? Digest.ZERO : Digest.decode(top);
+        return root;
+    }
+
+    /** The approximate heap size. */
+    public long getSizeBytes() {
+        return (long) leaves.getLength() / EntryLeaf.SIZE_BYTES * (EntryLeaf.SIZE_BYTES + Digest.SIZE_BYTES);
+    }
+
+    public Bytes getEncodedLeaf(int leafIndex) {
+        return leaves.slice(leafIndex * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
     }
 
     /** The concatenated sibling digests from the leaf upward. */
     public Bytes getPath(int leafIndex) {
-        ByteWriter path = new ByteWriter((levels.size() - 1) * Digest.SIZE_BYTES);
+        ByteWriter path = new ByteWriter(upperLevels.size() * Digest.SIZE_BYTES);
+        if ((leafIndex ^ 1) * EntryLeaf.SIZE_BYTES < leaves.getLength()) {
+            path.writeDigest(computeLeafDigest(leafIndex ^ 1));
+        }
         int index = leafIndex;
-        for (Bytes level : levels) {
+        for (Bytes level : upperLevels) {
+            index >>= 1;
             int siblingOffset = (index ^ 1) * Digest.SIZE_BYTES;
             if (siblingOffset < level.getLength()) {
                 path.writeFixedBytes(level.slice(siblingOffset, Digest.SIZE_BYTES));
             }
-            index >>= 1;
         }
         return path.toBytes();
     }
@@ -67,6 +90,10 @@ public final class MerkleTree {
             }
             return node;
         });
+    }
+
+    private Digest computeLeafDigest(int leafIndex) {
+        return Digest.compute(Domain.LEAF, getEncodedLeaf(leafIndex));
     }
 
     private static Bytes computeParentLevel(Bytes level) {

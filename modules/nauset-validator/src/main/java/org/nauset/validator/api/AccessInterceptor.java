@@ -4,7 +4,6 @@ import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -24,38 +23,41 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.GenesisMember;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.validator.api.fairness.Account;
 
-/** Authenticates every call, checks the caller's role and revocation, and limits its open streams. */
+/** Authenticates every call, checks the caller's role and revocation, and allocates its share of the calls. */
 final class AccessInterceptor implements ServerInterceptor {
-    private record AccessRule(Set<CallerRole> roles, boolean allowsRevoked) {}
+    private record AccessRule(Set<CallerRole> roles, boolean allowsRevoked, ResourceKind resource) {}
 
     private static final Set<CallerRole> GATEWAY_ONLY = EnumSet.of(CallerRole.GATEWAY);
     private static final Set<CallerRole> ANY_ROLE = EnumSet.allOf(CallerRole.class);
     private static final Map<String, AccessRule> RULES_BY_METHOD = Map.of(
             NausetGrpc.getSubmitMethod().getFullMethodName(),
-            new AccessRule(EnumSet.of(CallerRole.GATEWAY, CallerRole.MEMBER), false),
+            new AccessRule(EnumSet.of(CallerRole.GATEWAY, CallerRole.MEMBER), false, ResourceKind.STREAMS),
             NausetGrpc.getWatchReceiptsMethod().getFullMethodName(),
-            new AccessRule(GATEWAY_ONLY, true),
+            new AccessRule(GATEWAY_ONLY, true, ResourceKind.STREAMS),
             NausetGrpc.getGetReceiptMethod().getFullMethodName(),
-            new AccessRule(GATEWAY_ONLY, true),
+            new AccessRule(GATEWAY_ONLY, true, ResourceKind.QUERIES),
             NausetGrpc.getGetGatewayStatusMethod().getFullMethodName(),
-            new AccessRule(GATEWAY_ONLY, true),
+            new AccessRule(GATEWAY_ONLY, true, ResourceKind.QUERIES),
             NausetGrpc.getReadEntriesMethod().getFullMethodName(),
-            new AccessRule(EnumSet.of(CallerRole.READER), false),
+            new AccessRule(EnumSet.of(CallerRole.READER), false, ResourceKind.ENTRY_STREAMS),
             NausetGrpc.getGetGatewayMethod().getFullMethodName(),
-            new AccessRule(EnumSet.of(CallerRole.READER, CallerRole.MEMBER), false),
+            new AccessRule(EnumSet.of(CallerRole.READER, CallerRole.MEMBER), false, ResourceKind.QUERIES),
             NausetGrpc.getGetStatusMethod().getFullMethodName(),
-            new AccessRule(ANY_ROLE, false),
+            new AccessRule(ANY_ROLE, false, ResourceKind.QUERIES),
             NausetGrpc.getGetForkProofsMethod().getFullMethodName(),
-            new AccessRule(ANY_ROLE, false));
+            new AccessRule(ANY_ROLE, false, ResourceKind.QUERIES));
 
     private final ApiContext context;
     private final ConnectionTable connections;
-    private final RefusalCounter refusals;
-    private final KeyedCounter<Caller> streamCounts = new KeyedCounter<>(ApiLimits.MAX_STREAMS_PER_CALLER);
+    private final ApiResources resources;
+    private final TrafficCounters counters;
 
-    AccessInterceptor(ApiContext context, ConnectionTable connections, RefusalCounter refusals) {
-        this.refusals = refusals;
+    AccessInterceptor(
+            ApiContext context, ConnectionTable connections, ApiResources resources, TrafficCounters counters) {
+        this.resources = resources;
+        this.counters = counters;
         this.context = context;
         this.connections = connections;
     }
@@ -63,15 +65,16 @@ final class AccessInterceptor implements ServerInterceptor {
     @Override
     public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
             ServerCall<RequestT, ResponseT> call, Metadata headers, ServerCallHandler<RequestT, ResponseT> next) {
-        CallSession session;
+        CallSession session = null;
         try {
             session = authenticateCaller(call.getAttributes(), headers);
             authorizeCall(session, call.getMethodDescriptor().getFullMethodName());
-            if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
-                countStream(session.caller());
-            }
         } catch (RefusalException refusal) {
-            refusals.recordRefusal(refusal.getError());
+            counters.recordRefusal(
+                    session == null
+                            ? Account.UNAUTHENTICATED
+                            : session.account().memberIndex(),
+                    refusal.getError());
             call.close(ApiErrors.toStatus(refusal.getError()), ApiErrors.toTrailers(refusal.getError()));
             return new ServerCall.Listener<>() {};
         }
@@ -84,12 +87,14 @@ final class AccessInterceptor implements ServerInterceptor {
         if (connection == null) {
             throw new RefusalException(ErrorCode.UNAVAILABLE, "the connection has closed");
         }
+        connection.recordCall();
         RefusalException.throwIfPresent(connection.findBadSignatureError());
         AuthenticationToken token = decodeToken(headers);
         Caller caller = token.caller();
         Digest clientId = caller.role() == CallerRole.MEMBER
                 ? Digest.ZERO
                 : caller.toIdentity().computeId();
+        Account account = new Account(caller.memberIndex(), clientId);
         if (!connection.hasVerifiedToken(token)) {
             // The signature comes first, so that only the key's holder learns whether it is enrolled.
             VerifyingKey key = Ed25519Keys.decodeVerifyingKey(caller.publicKey().toByteArray());
@@ -101,9 +106,9 @@ final class AccessInterceptor implements ServerInterceptor {
                                 + " of clusterId=" + context.signingContext().clusterId());
             }
             checkEnrolment(caller, clientId, connection);
-            RefusalException.throwIfPresent(connection.addVerifiedToken(token));
+            connection.addVerifiedToken(token, account);
         }
-        return new CallSession(caller, clientId, connection, refusals);
+        return new CallSession(caller, account, connection, counters);
     }
 
     private static AuthenticationToken decodeToken(Metadata headers) throws RefusalException {
@@ -145,15 +150,10 @@ final class AccessInterceptor implements ServerInterceptor {
         }
         if (role != CallerRole.MEMBER
                 && !rule.allowsRevoked()
-                && context.clients().getClient(session.clientId()).isRevoked()) {
+                && context.clients().getClient(session.getClientId()).isRevoked()) {
             throw new RefusalException(session.createRevokedError());
         }
-    }
-
-    private void countStream(Caller caller) throws RefusalException {
-        if (!streamCounts.tryIncrement(caller)) {
-            throw new RefusalException(ApiLimits.createLimitError("streamsPerCaller", streamCounts.getLimit()));
-        }
-        CallSession.runAtEndOfCall(() -> streamCounts.decrement(caller));
+        CallSession.runAtEndOfCall(
+                resources.allocateSlot(rule.resource(), session.account(), session.connection())::release);
     }
 }

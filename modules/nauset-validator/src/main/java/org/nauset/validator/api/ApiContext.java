@@ -14,7 +14,7 @@ import org.nauset.validator.submission.SubmissionQueue;
  *
  * @param statusSupplier called on network threads for every Submit request, so it must be cheap and must not block
  * @param forkProofSupplier called on an archive thread, and may block
- * @param failureHandler receives an unexpected exception of an archive thread, and stops the validator
+ * @param failureHandler receives an unexpected exception of a call or of the block feed, and stops the validator
  */
 public record ApiContext(
         Genesis genesis,

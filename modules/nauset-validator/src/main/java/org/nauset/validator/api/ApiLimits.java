@@ -1,16 +1,22 @@
 package org.nauset.validator.api;
 
+import java.time.Duration;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.validator.api.fairness.SharedResource;
+import org.nauset.validator.api.fairness.SharedResource.TieBreak;
 
-/** The limits on clients' use of one validator. docs/grpc-api.md lists them. */
-final class ApiLimits {
+/**
+ * The limits on clients' use of one validator. docs/grpc-api.md lists them.
+ *
+ * @param maxConnectionCount authenticated and unauthenticated connections together
+ * @param serviceCoreCount the CPU time for handshakes, token checks, unary calls and receipt replay
+ */
+public record ApiLimits(
+        int maxConnectionCount, Duration authenticationTimeout, long maxBufferBytes, double serviceCoreCount) {
     /** Every gateway of a 9,000-gateway consortium fits on one validator, with room for stale connections. */
-    static final int MAX_CONNECTIONS = 16_384;
-
-    /** Long enough for the TLS handshakes of that many simultaneous connections. */
-    static final int AUTHENTICATION_TIMEOUT_SECONDS = 30;
+    public static final int DEFAULT_MAX_CONNECTION_COUNT = 20_480;
 
     /** A connection usually carries one gateway with two streams, but a client library may share it among many. */
     static final int MAX_CALLS_PER_CONNECTION = 256;
@@ -26,33 +32,57 @@ final class ApiLimits {
     /** A correct client causes none. Checking this many costs about as much as the connection's TLS handshake. */
     static final int MAX_BAD_SIGNATURES_PER_CONNECTION = 16;
 
-    /** Unary calls in progress. Even with an uncached block read each, this many finish within a few seconds. */
-    static final int MAX_QUERIES_PER_MEMBER = 1_024;
-
-    /** Each buffers up to 2 MiB for a slow reader. */
-    private static final int ENTRY_STREAM_BUDGET = 128;
-
     /** Covers one validator's highest intake, about 5 MB/s, at a round trip of 200 ms with half the window unused. */
     static final int FLOW_CONTROL_WINDOW_BYTES = 2 << 20;
 
-    /** A third of the default limit on direct memory, which equals the maximum heap size. */
-    private static final long TOTAL_BUFFER_BYTES = 1L << 30;
+    /** Two per authenticated connection. */
+    private static final int MAX_STREAM_COUNT = 32_768;
 
-    /** Eight requests of the largest size. */
-    private static final long MIN_BUFFER_BYTES_PER_MEMBER = 32 << 20;
+    private static final int MAX_QUERY_COUNT = 16_384;
 
-    private ApiLimits() {}
+    /** Even with an uncached block read each, this many finish within a few seconds. */
+    private static final int MAX_QUERIES_PER_CALLER = 1_024;
 
-    static long computeMaxBufferBytesPerMember(int memberCount) {
-        return Math.max(MIN_BUFFER_BYTES_PER_MEMBER, TOTAL_BUFFER_BYTES / memberCount);
+    /** Each buffers up to 2 MiB for a slow reader. */
+    private static final int MIN_ENTRY_STREAM_COUNT = 128;
+
+    private static final int MIN_ENTRY_STREAMS_PER_MEMBER = 2;
+    private static final long MAX_BUFFER_BYTES = 512 << 20;
+
+    /** The part of the connections that authenticated ones never take, so that a new client can always identify itself. */
+    private static final double HANDSHAKE_RESERVE_FRACTION = 0.2;
+
+    public static ApiLimits createDefaults(int maxConnectionCount) {
+        Runtime runtime = Runtime.getRuntime();
+        return new ApiLimits(
+                maxConnectionCount,
+                // Long enough for the TLS handshakes of DEFAULT_MAX_CONNECTION_COUNT simultaneous connections.
+                Duration.ofSeconds(30),
+                // The default limit on direct memory equals the maximum heap size.
+                Math.min(MAX_BUFFER_BYTES, runtime.maxMemory() / 4),
+                Math.max(0.5, runtime.availableProcessors() / 8.0));
     }
 
-    static int computeMaxEntryStreamsPerMember(int memberCount) {
-        return Math.max(2, ENTRY_STREAM_BUDGET / memberCount);
+    static ApiError createLimitError(String message) {
+        return ApiErrors.createError(ErrorCode.OVERLOADED, message, 1_000);
     }
 
-    static ApiError createLimitError(String name, int limit) {
-        return ApiErrors.createError(
-                ErrorCode.OVERLOADED, name + " would exceed the limit=" + limit + " at this validator", 1_000);
+    SharedResource.Limits computeLimits(ResourceKind kind, int memberCount) {
+        int reservedCount = (int) Math.ceil(HANDSHAKE_RESERVE_FRACTION * maxConnectionCount);
+        return switch (kind) {
+            case HANDSHAKES -> new SharedResource.Limits(reservedCount, Long.MAX_VALUE, TieBreak.EVICT_OLDEST);
+            case CONNECTIONS -> createRefusingLimits(maxConnectionCount - reservedCount, MAX_CONNECTIONS_PER_CALLER);
+            case STREAMS -> createRefusingLimits(MAX_STREAM_COUNT, MAX_STREAMS_PER_CALLER);
+            case ENTRY_STREAMS ->
+                createRefusingLimits(
+                        Math.max(MIN_ENTRY_STREAM_COUNT, MIN_ENTRY_STREAMS_PER_MEMBER * memberCount),
+                        MAX_STREAMS_PER_CALLER);
+            case QUERIES -> createRefusingLimits(MAX_QUERY_COUNT, MAX_QUERIES_PER_CALLER);
+            case BUFFERED_BYTES -> createRefusingLimits(maxBufferBytes, Long.MAX_VALUE);
+        };
+    }
+
+    private static SharedResource.Limits createRefusingLimits(long capacity, long maxAmountPerKey) {
+        return new SharedResource.Limits(capacity, maxAmountPerKey, TieBreak.REFUSE_REQUESTER);
     }
 }

@@ -17,7 +17,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
@@ -26,12 +25,11 @@ import javax.net.ssl.SSLException;
 import org.nauset.consensus.port.BlockListener;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.tls.TlsIdentity;
 
 /**
- * The gRPC server for clients. Calls run on the given event loops; whatever may block on the disk runs on a few threads
- * that this server owns.
+ * The gRPC server for clients. Calls run on the given event loops; whatever may block on the disk runs on two threads
+ * that this server owns. {@link ApiResources} and {@link ServiceExecutors} bound what clients can use.
  */
 public final class ApiServer implements BlockListener, AutoCloseable {
     /** Finds the connections of crashed clients, which count toward their limits until they close. */
@@ -49,11 +47,12 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         CONNECTION_LOGGER.setLevel(Level.SEVERE);
     }
 
+    private final int memberCount;
     private final BlockFeed feed;
-    private final RefusalCounter refusals = new RefusalCounter();
+    private final TrafficCounters counters = new TrafficCounters();
+    private final ApiResources resources;
+    private final ServiceExecutors executors;
     private final ConnectionTable connections;
-    private final BufferBudget bufferBudget;
-    private final NausetService service;
     private final Server server;
 
     /**
@@ -67,35 +66,15 @@ public final class ApiServer implements BlockListener, AutoCloseable {
             TlsIdentity tlsIdentity,
             EventLoopGroup eventLoops,
             Class<? extends ServerChannel> channelType,
-            List<ServerInterceptor> interceptors) {
-        this(
-                context,
-                listenAddress,
-                tlsIdentity,
-                eventLoops,
-                channelType,
-                interceptors,
-                new ConnectionTable(
-                        ApiLimits.MAX_CONNECTIONS, Duration.ofSeconds(ApiLimits.AUTHENTICATION_TIMEOUT_SECONDS)),
-                new BufferBudget(
-                        context.genesis().getValidatorCount(),
-                        ApiLimits.computeMaxBufferBytesPerMember(
-                                context.genesis().getValidatorCount())));
-    }
-
-    ApiServer(
-            ApiContext context,
-            InetSocketAddress listenAddress,
-            TlsIdentity tlsIdentity,
-            EventLoopGroup eventLoops,
-            Class<? extends ServerChannel> channelType,
             List<ServerInterceptor> interceptors,
-            ConnectionTable connections,
-            BufferBudget bufferBudget) {
-        this.connections = connections;
-        this.bufferBudget = bufferBudget;
-        feed = new BlockFeed(context.submissionQueue()::recordFinalEntries);
-        service = new NausetService(context, feed);
+            ApiLimits limits) {
+        memberCount = context.genesis().getValidatorCount();
+        resources = new ApiResources(context, limits);
+        executors = new ServiceExecutors(limits.serviceCoreCount(), context.failureHandler());
+        connections = new ConnectionTable(limits, resources, executors);
+        feed = new BlockFeed(context);
+        BufferBudget bufferBudget = new BufferBudget(resources);
+        NausetService service = new NausetService(context, feed, executors);
         ChannelFactory<ServerChannel> channelFactory = new ReflectiveChannelFactory<>(channelType);
         server = NettyServerBuilder.forAddress(listenAddress)
                 .channelFactory(() -> {
@@ -121,7 +100,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)
-                .intercept(new AccessInterceptor(context, connections, refusals))
+                .intercept(new AccessInterceptor(context, connections, resources, counters))
                 .build();
     }
 
@@ -139,18 +118,30 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         return server.getPort();
     }
 
+    public int getMemberCount() {
+        return memberCount;
+    }
+
     public int getConnectionCount() {
         return connections.getConnectionCount();
     }
 
-    /** The refused envelopes and failed calls with this code since the start. */
-    public long getRefusalCount(ErrorCode code) {
-        return refusals.getCount(code);
+    public TrafficCounters getCounters() {
+        return counters;
     }
 
-    /** The connections closed since the start because their member exceeded its limit on buffered bytes. */
-    public long getBufferOverflowCount() {
-        return bufferBudget.getClosedConnectionCount();
+    public ApiResources getResources() {
+        return resources;
+    }
+
+    /** The CPU time since the start of the member's unary calls, replays and entry streams. */
+    public long getServiceCpuNanos(int memberIndex) {
+        return executors.getUsedNanos(memberIndex);
+    }
+
+    /** The certified entries that the member's slowest entry stream has yet to send. */
+    public long computeReaderLag(int memberIndex) {
+        return feed.computeReaderLag(memberIndex);
     }
 
     public int getReceiptStreamCount() {
@@ -170,7 +161,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
             Thread.currentThread().interrupt();
         }
         feed.close();
-        service.close();
+        executors.close();
     }
 
     private static SslContext createSslContext(TlsIdentity tlsIdentity) {

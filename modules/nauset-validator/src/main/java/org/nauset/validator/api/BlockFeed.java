@@ -1,54 +1,59 @@
 package org.nauset.validator.api;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.encoding.Digest;
 
-/** Distributes certified blocks to the open streams, on a thread of its own. */
+/** Distributes certified blocks to the open streams on a thread of its own, and keeps the recent ones' receipts. */
 final class BlockFeed implements AutoCloseable {
+    /** 13 s of the shortest rounds. A gateway fails over within about 2 s. */
+    static final int MAX_RECENT_BLOCK_COUNT = 256;
+
+    /** An entry takes 133 bytes, so this holds 10 s up to 125,000 entries per second. */
+    private static final long MAX_RECENT_BYTES = 160 << 20;
+
     /**
      * The largest burst of blocks that one late decision releases is about this long. On overflow the oldest block is
      * dropped, and the streams read it from the archive.
      */
     private static final int MAX_QUEUED_BLOCKS = 32;
 
-    private final ExecutorService executor = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_BLOCKS),
-            Thread.ofPlatform().name("nauset-feed-", 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardOldestPolicy());
-
-    /** The lists are immutable. */
-    private final Map<Digest, List<ReceiptStream>> receiptStreams = new ConcurrentHashMap<>();
-
+    private final ApiContext context;
+    private final ExecutorService executor;
+    private final long maxRecentBytes =
+            Math.min(MAX_RECENT_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    private final Set<ReceiptStream> receiptStreams = ConcurrentHashMap.newKeySet();
     private final Set<EntryStream> entryStreams = ConcurrentHashMap.newKeySet();
-    private final Consumer<List<Entry>> usageRecorder;
     private volatile @Nullable CertifiedBlock newestBlock;
+    private volatile List<ReceiptBlock> publishedBlocks = List.of();
 
-    /** Used only by the feed thread. The first block always counts as a jump, since replayed blocks are not reported. */
-    private long distributedHeight = -1;
+    // Only the feed thread uses these fields.
+    private final Deque<ReceiptBlock> recentBlocks = new ArrayDeque<>();
+    private long recentBytes;
 
-    /** @param usageRecorder receives each block's entries on the feed thread */
-    BlockFeed(Consumer<List<Entry>> usageRecorder) {
-        this.usageRecorder = usageRecorder;
+    BlockFeed(ApiContext context) {
+        this.context = context;
+        executor = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_BLOCKS),
+                Thread.ofPlatform()
+                        .name("nauset-feed-", 0)
+                        .daemon()
+                        .uncaughtExceptionHandler(
+                                (_, failure) -> context.failureHandler().accept(failure))
+                        .factory(),
+                new ThreadPoolExecutor.DiscardOldestPolicy());
     }
 
     void publishBlock(CertifiedBlock block) {
@@ -62,20 +67,31 @@ final class BlockFeed implements AutoCloseable {
         return newestBlock;
     }
 
+    /** The position after the last certified entry. */
+    long getEndPosition() {
+        CertifiedBlock newest = newestBlock;
+        return newest == null
+                ? context.getStatus().core().nextPosition()
+                : newest.getHeader().getEndPosition();
+    }
+
+    /** Consecutive blocks, oldest first. Every later block has yet to reach the streams. */
+    List<ReceiptBlock> getRecentBlocks() {
+        return publishedBlocks;
+    }
+
+    /** Long.MAX_VALUE if there is no recent block. */
+    long getFirstRecentHeight() {
+        List<ReceiptBlock> blocks = publishedBlocks;
+        return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().getHeight();
+    }
+
     void addReceiptStream(ReceiptStream stream) {
-        receiptStreams.merge(
-                stream.getGatewayId(),
-                List.of(stream),
-                (present, added) ->
-                        Stream.concat(present.stream(), added.stream()).toList());
+        receiptStreams.add(stream);
     }
 
     void removeReceiptStream(ReceiptStream stream) {
-        receiptStreams.computeIfPresent(stream.getGatewayId(), (gatewayId, present) -> {
-            List<ReceiptStream> remaining =
-                    present.stream().filter(other -> !other.equals(stream)).toList();
-            return remaining.isEmpty() ? null : remaining;
-        });
+        receiptStreams.remove(stream);
     }
 
     void addEntryStream(EntryStream stream) {
@@ -87,11 +103,20 @@ final class BlockFeed implements AutoCloseable {
     }
 
     int getReceiptStreamCount() {
-        return receiptStreams.values().stream().mapToInt(List::size).sum();
+        return receiptStreams.size();
     }
 
     int getEntryStreamCount() {
         return entryStreams.size();
+    }
+
+    /** The certified entries that the member's slowest entry stream has yet to send. */
+    long computeReaderLag(int memberIndex) {
+        long endPosition = getEndPosition();
+        return entryStreams.stream()
+                .filter(stream -> stream.getMemberIndex() == memberIndex)
+                .mapToLong(stream -> endPosition - stream.getNextPosition())
+                .reduce(0, Math::max);
     }
 
     @Override
@@ -101,54 +126,32 @@ final class BlockFeed implements AutoCloseable {
 
     /** Gives an old block to every stream that is behind and needs it next, and returns their number. Any thread. */
     int shareReplayedBlock(CertifiedBlock block) {
-        Map<Digest, List<Receipt>> receiptsByGateway = groupReceipts(block, this::isAwaited);
-        receiptsByGateway.forEach((gatewayId, receipts) -> receiptStreams
-                .getOrDefault(gatewayId, List.of())
-                .forEach(stream -> stream.deliverReplayedReceipts(receipts)));
-        return receiptsByGateway.size();
-    }
-
-    private boolean isAwaited(Entry entry) {
-        for (ReceiptStream stream : receiptStreams.getOrDefault(entry.clientId(), List.of())) {
-            if (stream.isAwaitingReplay(entry.ordinal())) {
-                return true;
-            }
+        ReceiptBlock receipts = new ReceiptBlock(block);
+        int streamCount = 0;
+        for (ReceiptStream stream : receiptStreams) {
+            streamCount += stream.tryReplayBlock(receipts) ? 1 : 0;
         }
-        return false;
+        return streamCount;
     }
 
     private void distributeBlock(CertifiedBlock block) {
-        if (!receiptStreams.isEmpty()) {
-            groupReceipts(block, entry -> receiptStreams.containsKey(entry.clientId()))
-                    .forEach((gatewayId, receipts) -> {
-                        for (ReceiptStream stream : receiptStreams.getOrDefault(gatewayId, List.of())) {
-                            stream.deliverLiveReceipts(receipts);
-                        }
-                    });
+        // The first block counts as a jump too, since replayed blocks are not reported.
+        boolean isJump = recentBlocks.isEmpty() || recentBlocks.getLast().getHeight() + 1 != block.getHeight();
+        ReceiptBlock receipts = new ReceiptBlock(block);
+        recentBytes += receipts.getSizeBytes();
+        while (!recentBlocks.isEmpty()
+                && (isJump || recentBlocks.size() == MAX_RECENT_BLOCK_COUNT || recentBytes > maxRecentBytes)) {
+            recentBytes -= recentBlocks.removeFirst().getSizeBytes();
         }
-        if (block.getHeight() != distributedHeight + 1) {
-            receiptStreams.values().forEach(streams -> streams.forEach(ReceiptStream::resynchronizeStream));
+        recentBlocks.add(receipts);
+        publishedBlocks = List.copyOf(recentBlocks);
+        for (ReceiptStream stream : receiptStreams) {
+            stream.deliverLiveBlock(receipts);
+            if (isJump) {
+                stream.resynchronizeStream();
+            }
         }
-        distributedHeight = block.getHeight();
         entryStreams.forEach(EntryStream::requestStep);
-        usageRecorder.accept(block.entries());
-    }
-
-    /** Each list holds a gateway's entries from its first watched one to the end of the block, without a gap. */
-    private static Map<Digest, List<Receipt>> groupReceipts(CertifiedBlock block, Predicate<Entry> isWatched) {
-        Map<Digest, List<Receipt>> receiptsByGateway = new HashMap<>();
-        List<Entry> entries = block.entries();
-        for (int index = 0; index < entries.size(); index++) {
-            Digest clientId = entries.get(index).clientId();
-            List<Receipt> receipts = receiptsByGateway.get(clientId);
-            if (receipts == null && isWatched.test(entries.get(index))) {
-                receipts = new ArrayList<>();
-                receiptsByGateway.put(clientId, receipts);
-            }
-            if (receipts != null) {
-                receipts.add(block.createReceipt(index));
-            }
-        }
-        return receiptsByGateway;
+        context.submissionQueue().recordFinalEntries(block.entries());
     }
 }

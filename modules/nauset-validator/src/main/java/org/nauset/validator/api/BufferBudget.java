@@ -10,46 +10,22 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.NausetGrpc;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.nauset.validator.api.fairness.SharedResource.Allocation;
 
 /**
- * Bounds the bytes that gRPC buffers for the calls of one member: incomplete requests and unsent responses. gRPC limits
- * them only per call. The connection whose call exceeds the budget is closed, because an error status would wait behind
- * the unsent responses and release nothing. Register it both as a tracer factory and after {@link AccessInterceptor}.
+ * Charges to each caller the bytes that gRPC buffers for its calls: incomplete requests and unsent responses. gRPC limits
+ * them only per call. Register it both as a tracer factory and after {@link AccessInterceptor}.
  */
 final class BufferBudget extends ServerStreamTracer.Factory implements ServerInterceptor {
-    private static final Logger LOGGER = LoggerFactory.getLogger(BufferBudget.class);
-    /** Per member, so that a client that reconnects in a loop neither fills the log nor hides another member's line. */
-    private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
-
     private static final Context.Key<CallBuffers> CONTEXT_KEY = Context.key("nauset-call-buffers");
 
-    private final long maxBytesPerMember;
-    private final AtomicLongArray bufferedBytesByMember;
-    // The monitor of this object guards these two fields.
-    private final long[] nextLogNanosByMember;
-    private long closedConnectionCount;
+    private final ApiResources resources;
 
-    BufferBudget(int memberCount, long maxBytesPerMember) {
-        this.maxBytesPerMember = maxBytesPerMember;
-        bufferedBytesByMember = new AtomicLongArray(memberCount);
-        nextLogNanosByMember = new long[memberCount];
-        Arrays.fill(nextLogNanosByMember, System.nanoTime());
-    }
-
-    long getBufferedBytes(int memberIndex) {
-        return bufferedBytesByMember.get(memberIndex);
-    }
-
-    synchronized long getClosedConnectionCount() {
-        return closedConnectionCount;
+    BufferBudget(ApiResources resources) {
+        this.resources = resources;
     }
 
     @Override
@@ -62,7 +38,10 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
             ServerCall<RequestT, ResponseT> call, Metadata headers, ServerCallHandler<RequestT, ResponseT> next) {
         CallBuffers buffers = Objects.requireNonNull(CONTEXT_KEY.get());
         MethodDescriptor<?, ?> method = call.getMethodDescriptor();
-        buffers.attachCall(CallSession.getCurrent(), !method.getType().clientSendsOneMessage());
+        CallSession session = CallSession.getCurrent();
+        Allocation allocation =
+                resources.tryAllocate(ResourceKind.BUFFERED_BYTES, session.account(), 0, session.connection());
+        buffers.attachCall(Objects.requireNonNull(allocation), !method.getType().clientSendsOneMessage());
         if (method.getFullMethodName().equals(NausetGrpc.getReadEntriesMethod().getFullMethodName())) {
             // The limit on entry streams bounds their responses.
             return next.startCall(call, headers);
@@ -83,26 +62,10 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
         };
     }
 
-    private synchronized void recordClosedConnection(CallSession session, long memberBytes) {
-        closedConnectionCount++;
-        int memberIndex = session.caller().memberIndex();
-        long nowNanos = System.nanoTime();
-        if (nowNanos - nextLogNanosByMember[memberIndex] >= 0) {
-            nextLogNanosByMember[memberIndex] = nowNanos + LOG_INTERVAL_NANOS;
-            LOGGER.warn(
-                    "Closing a connection of memberIndex={}, clientId={}: the member's calls hold bufferedBytes={};"
-                            + " expected at most {}. Logged once a minute per member.",
-                    memberIndex,
-                    session.clientId(),
-                    memberBytes,
-                    maxBytesPerMember);
-        }
-    }
-
     /** The buffered bytes of one call. Its monitor guards all fields. */
-    private final class CallBuffers extends ServerStreamTracer {
-        /** Null before the call is authorized and after its stream has closed. */
-        private @Nullable CallSession session;
+    private static final class CallBuffers extends ServerStreamTracer {
+        /** Null before the call is authorized. */
+        private @Nullable Allocation allocation;
 
         private boolean hasRequestStream;
         private long requestBytes;
@@ -117,8 +80,8 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
             return context.withValue(CONTEXT_KEY, this);
         }
 
-        synchronized void attachCall(CallSession newSession, boolean isRequestStream) {
-            session = newSession;
+        synchronized void attachCall(Allocation newAllocation, boolean isRequestStream) {
+            allocation = newAllocation;
             hasRequestStream = isRequestStream;
         }
 
@@ -152,25 +115,18 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
 
         @Override
         public synchronized void streamClosed(Status status) {
-            requestBytes = 0;
-            isStalled = false;
-            updateCharge();
-            session = null;
+            if (allocation != null) {
+                allocation.release();
+            }
         }
 
         private void updateCharge() {
             // A stalled Submit stream is not read, so the client can fill its flow-control window unobserved.
             long unreadBytes = hasRequestStream ? ApiLimits.FLOW_CONTROL_WINDOW_BYTES : 0;
-            long addedBytes = requestBytes + (isStalled ? responseBytes + unreadBytes : 0) - chargedBytes;
-            if (session == null || addedBytes == 0) {
-                return;
-            }
-            chargedBytes += addedBytes;
-            long memberBytes = bufferedBytesByMember.addAndGet(session.caller().memberIndex(), addedBytes);
-            if (addedBytes > 0
-                    && memberBytes > maxBytesPerMember
-                    && session.connection().tryClose()) {
-                recordClosedConnection(session, memberBytes);
+            long bufferedBytes = requestBytes + (isStalled ? responseBytes + unreadBytes : 0);
+            if (allocation != null && bufferedBytes != chargedBytes) {
+                chargedBytes = bufferedBytes;
+                allocation.setAmount(bufferedBytes);
             }
         }
     }

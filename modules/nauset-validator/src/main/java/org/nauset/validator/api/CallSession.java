@@ -7,13 +7,10 @@ import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.validator.api.fairness.Account;
 
-/**
- * The authenticated caller of one call.
- *
- * @param clientId the gateway or reader ID; zero for a member
- */
-record CallSession(Caller caller, Digest clientId, ClientConnection connection, RefusalCounter refusals) {
+/** The authenticated caller of one call. */
+record CallSession(Caller caller, Account account, ClientConnection connection, TrafficCounters counters) {
     static final Context.Key<CallSession> CONTEXT_KEY = Context.key("nauset-session");
 
     /** The session of the call that gRPC is starting on this thread. */
@@ -26,7 +23,16 @@ record CallSession(Caller caller, Digest clientId, ClientConnection connection, 
         Context.current().addListener(ended -> action.run(), Runnable::run);
     }
 
+    /** The gateway or reader ID; zero for a member. */
+    Digest getClientId() {
+        return account.keyId();
+    }
+
+    void recordRefusal(ApiError error) {
+        counters.recordRefusal(account.memberIndex(), error);
+    }
+
     ApiError createRevokedError() {
-        return ApiErrors.createError(ErrorCode.REVOKED, "clientId=" + clientId + " is revoked");
+        return ApiErrors.createError(ErrorCode.REVOKED, "clientId=" + getClientId() + " is revoked");
     }
 }

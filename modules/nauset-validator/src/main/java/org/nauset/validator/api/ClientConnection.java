@@ -1,10 +1,17 @@
 package org.nauset.validator.api;
 
 import io.netty.channel.Channel;
+import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -12,27 +19,138 @@ import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.validator.api.fairness.Account;
+import org.nauset.validator.api.fairness.FairExecutor;
+import org.nauset.validator.api.fairness.SharedResource.Allocation;
+import org.nauset.validator.peer.TokenBucket;
 
-/** The authentication state of one TCP connection. Only its event loop calls it. */
+/**
+ * One TCP connection, which is accepted, then registered with an event loop, then authenticated. Until its registration
+ * only the accepting event loop calls it, and afterwards only its own.
+ */
 final class ClientConnection {
     /** Time for the error that names the cause to reach the client. */
     private static final int CLOSE_DELAY_SECONDS = 1;
 
+    /** A gateway starts a few calls per connection and fault. A connection that starts more is throttled. */
+    private static final int UNTHROTTLED_CALLS_PER_SECOND = 2;
+
+    private static final int UNTHROTTLED_CALL_BURST = 32;
+    private static final long THROTTLE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final Channel channel;
-    private final KeyedCounter<Caller> connectionCounts;
-    private final Runnable authenticationCallback;
+    private final InetSocketAddress remoteAddress;
+    private final EventExecutor acceptingLoop;
+    private final ApiResources resources;
+    private final ServiceExecutors executors;
+    private final Allocation handshakeSlot;
+    /** Everything received before the authentication, since gRPC may hold all of it. */
+    private final Allocation handshakeBytes;
+
+    private final Future<?> authenticationTimer;
     private final Map<Caller, Bytes> verifiedSignatures = new HashMap<>();
+    private final List<Runnable> closeActions = new ArrayList<>();
     private final AtomicBoolean isClosing = new AtomicBoolean();
+    private final TokenBucket callRate =
+            new TokenBucket(UNTHROTTLED_CALLS_PER_SECOND, UNTHROTTLED_CALL_BURST, System.nanoTime());
+
+    /** Pays for throttled reads: the remote address, and later the first caller. */
+    private Account account;
+
+    private Runnable taskCancellation = () -> {};
+    private long receivedBytes;
+    private boolean isRegistered;
+    private long throttleEndNanos = System.nanoTime();
     private int badSignatureCount;
 
-    ClientConnection(Channel channel, KeyedCounter<Caller> connectionCounts, Runnable authenticationCallback) {
+    ClientConnection(
+            Channel channel,
+            EventExecutor acceptingLoop,
+            ApiResources resources,
+            ServiceExecutors executors,
+            Duration authenticationTimeout) {
         this.channel = channel;
-        this.connectionCounts = connectionCounts;
-        this.authenticationCallback = authenticationCallback;
+        this.acceptingLoop = acceptingLoop;
+        this.resources = resources;
+        this.executors = executors;
+        remoteAddress = (InetSocketAddress) channel.remoteAddress();
+        account = Account.createForAddress(remoteAddress.getAddress());
+        handshakeSlot = Objects.requireNonNull(resources.tryAllocate(ResourceKind.HANDSHAKES, account, 1, this));
+        handshakeBytes = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, account, 0, this));
+        authenticationTimer =
+                acceptingLoop.schedule(this::tryClose, authenticationTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        closeActions.add(this::endHandshake);
+        closeActions.add(() -> taskCancellation.run());
     }
 
-    Executor getEventLoop() {
+    Account getAccount() {
+        return account;
+    }
+
+    InetSocketAddress getRemoteAddress() {
+        return remoteAddress;
+    }
+
+    EventExecutor getEventLoop() {
         return channel.eventLoop();
+    }
+
+    /** For steps that do not block. */
+    FairExecutor getCallExecutor() {
+        return executors.getLoopExecutors(getEventLoop()).calls();
+    }
+
+    void runAtClose(Runnable action) {
+        closeActions.add(action);
+    }
+
+    /** A connection has at most one waiting task, which ends with it. */
+    void submitTask(FairExecutor executor, Runnable action) {
+        taskCancellation = () -> executor.cancelTask(account, action);
+        executor.submitTask(account, action);
+    }
+
+    /** @param registration passes the channel to gRPC, unless the connection has been closed meanwhile */
+    void registerChannel(Runnable registration) {
+        if (!isClosing.get()) {
+            isRegistered = true;
+            handshakeSlot.resetAge();
+            channel.pipeline().addFirst(new ReadThrottle(this));
+            registration.run();
+            var _ = channel.closeFuture().addListener(_ -> closeActions.forEach(Runnable::run));
+        }
+    }
+
+    /** Whether the next received buffer must wait for a turn. */
+    boolean isThrottled() {
+        return !isAuthenticated() || System.nanoTime() - throttleEndNanos < 0;
+    }
+
+    void recordWaitingBytes(int sizeBytes) {
+        receivedBytes += sizeBytes;
+        handshakeBytes.setAmount(receivedBytes);
+    }
+
+    void scheduleRead(Runnable read) {
+        if (!isAuthenticated()) {
+            submitTask(executors.getLoopExecutors(getEventLoop()).handshakes(), () -> {
+                // Otherwise the handshakes that have waited longest would be evicted just after they have been paid
+                // for.
+                handshakeSlot.resetAge();
+                read.run();
+            });
+        } else if (isThrottled()) {
+            submitTask(getCallExecutor(), read);
+        } else {
+            getEventLoop().execute(read);
+        }
+    }
+
+    void recordCall() {
+        long nowNanos = System.nanoTime();
+        if (!callRate.tryConsume(1, nowNanos)) {
+            throttleEndNanos = nowNanos + THROTTLE_DURATION_NANOS;
+        }
     }
 
     boolean hasVerifiedToken(AuthenticationToken token) {
@@ -42,26 +160,25 @@ final class ClientConnection {
                         signature.toByteArray(), token.signature().toByteArray());
     }
 
-    /** Returns the limit that one more caller would exceed, or null once the token is remembered. */
-    @Nullable
-    ApiError addVerifiedToken(AuthenticationToken token) {
+    /** @throws RefusalException if one more caller would exceed a limit */
+    void addVerifiedToken(AuthenticationToken token, Account callerAccount) throws RefusalException {
         if (!verifiedSignatures.containsKey(token.caller())) {
             if (verifiedSignatures.size() == ApiLimits.MAX_CALLERS_PER_CONNECTION) {
-                return ApiLimits.createLimitError("callersPerConnection", ApiLimits.MAX_CALLERS_PER_CONNECTION);
+                throw new RefusalException(ApiLimits.createLimitError(
+                        "callersPerConnection would exceed the limit=" + ApiLimits.MAX_CALLERS_PER_CONNECTION));
             }
-            if (!connectionCounts.tryIncrement(token.caller())) {
-                return ApiLimits.createLimitError("connectionsPerCaller", connectionCounts.getLimit());
-            }
-            var _ = channel.closeFuture().addListener(future -> connectionCounts.decrement(token.caller()));
+            runAtClose(resources.allocateSlot(ResourceKind.CONNECTIONS, callerAccount, this)::release);
+        }
+        if (!isAuthenticated()) {
+            account = callerAccount;
+            endHandshake();
         }
         verifiedSignatures.put(token.caller(), token.signature());
-        authenticationCallback.run();
-        return null;
     }
 
     void recordBadSignature() {
         if (++badSignatureCount == ApiLimits.MAX_BAD_SIGNATURES_PER_CONNECTION) {
-            var _ = channel.eventLoop().schedule(() -> closeChannel(channel), CLOSE_DELAY_SECONDS, TimeUnit.SECONDS);
+            var _ = getEventLoop().schedule(this::tryClose, CLOSE_DELAY_SECONDS, TimeUnit.SECONDS);
         }
     }
 
@@ -79,12 +196,37 @@ final class ClientConnection {
         if (isClosing.getAndSet(true)) {
             return false;
         }
-        closeChannel(channel);
+        try {
+            acceptingLoop.execute(this::closeChannel);
+        } catch (RejectedExecutionException exception) {
+            // The validator is stopping, which closes every connection.
+        }
         return true;
     }
 
-    /** Thread-safe. Closes below the pipeline, whose graceful shutdown would wait for the client. */
-    static void closeChannel(Channel channel) {
-        channel.eventLoop().execute(() -> channel.unsafe().close(channel.newPromise()));
+    void closeIfUnregistered() {
+        if (!isRegistered) {
+            tryClose();
+        }
+    }
+
+    /** Closes below the pipeline, whose graceful shutdown would wait for the client. */
+    private void closeChannel() {
+        if (isRegistered) {
+            getEventLoop().execute(() -> channel.unsafe().close(channel.newPromise()));
+        } else {
+            channel.unsafe().closeForcibly();
+            closeActions.forEach(Runnable::run);
+        }
+    }
+
+    private boolean isAuthenticated() {
+        return !verifiedSignatures.isEmpty();
+    }
+
+    private void endHandshake() {
+        handshakeSlot.release();
+        handshakeBytes.release();
+        authenticationTimer.cancel(false);
     }
 }

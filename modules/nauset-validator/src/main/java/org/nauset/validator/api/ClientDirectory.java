@@ -32,6 +32,11 @@ public interface ClientDirectory {
             }
 
             @Override
+            public long getMinCertifiedEntryCount(Digest clientId) {
+                return registry.getMinCertifiedEntryCount(clientId);
+            }
+
+            @Override
             public boolean isSequenceFinal(Digest clientId, long sequence) {
                 ClientRecord client = registry.findClient(clientId);
                 return client != null && client.isSequenceFinal(sequence);
@@ -47,6 +52,9 @@ public interface ClientDirectory {
     /** Returns null if clientId was never registered. A registered client is never removed. */
     @Nullable
     ClientState findClient(Digest clientId);
+
+    /** See {@link ClientRegistry#getMinCertifiedEntryCount}. */
+    long getMinCertifiedEntryCount(Digest clientId);
 
     /** Whether an instruction or a cancellation has used up the sequence number. */
     boolean isSequenceFinal(Digest clientId, long sequence);

@@ -3,43 +3,47 @@ package org.nauset.validator.api;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.net.SocketAddress;
-import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.nauset.protocol.api.Caller;
+import org.nauset.validator.api.fairness.FairExecutor;
+import org.nauset.validator.peer.TokenBucket;
 
 /**
  * Tracks client connections from their acceptance, because gRPC exposes neither their channels nor a limit on them. It
- * sits in the listening channel's pipeline. At the limit, a new connection evicts the oldest unauthenticated one.
+ * sits in the listening channel's pipeline. Connections wait here for their turn, not in the listen backlog, where one
+ * address could delay all others.
  */
-@ChannelHandler.Sharable
 final class ConnectionTable extends ChannelInboundHandlerAdapter {
-    /** Their handshakes take about 100 ms of the event loops, which is as long as other clients should wait for them. */
+    /** Also bounds the evicted connections whose sockets are still open. */
     private static final int MAX_ACCEPTS_PER_ITERATION = 128;
+
+    /** Bounds the CPU time of a connection flood, and gives a handshake one second before the flood can evict it. */
+    private static final int MAX_ACCEPTS_PER_SECOND = 4_096;
+
+    private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private record Endpoints(
             @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
-    private final int maxConnectionCount;
-    private final Duration authenticationTimeout;
-    private final KeyedCounter<Caller> connectionCounts = new KeyedCounter<>(ApiLimits.MAX_CONNECTIONS_PER_CALLER);
+    private final ApiLimits limits;
+    private final ApiResources resources;
+    private final ServiceExecutors executors;
     private final Map<Endpoints, ClientConnection> connections = new ConcurrentHashMap<>();
+    private final TokenBucket acceptRate =
+            new TokenBucket(MAX_ACCEPTS_PER_SECOND, MAX_ACCEPTS_PER_ITERATION, System.nanoTime());
+    private @Nullable FairExecutor registrationExecutor;
 
-    /** The timeout of each unauthenticated connection, oldest first. Guarded by the monitor of this object. */
-    private final LinkedHashMap<Channel, Future<?>> authenticationTimers = new LinkedHashMap<>();
-
-    ConnectionTable(int maxConnectionCount, Duration authenticationTimeout) {
-        this.maxConnectionCount = maxConnectionCount;
-        this.authenticationTimeout = authenticationTimeout;
+    ConnectionTable(ApiLimits limits, ApiResources resources, ServiceExecutors executors) {
+        this.limits = limits;
+        this.resources = resources;
+        this.executors = executors;
     }
 
     int getConnectionCount() {
@@ -63,49 +67,46 @@ final class ConnectionTable extends ChannelInboundHandlerAdapter {
         ServerChannelRecvByteBufAllocator allocator = new ServerChannelRecvByteBufAllocator();
         allocator.respectMaybeMoreData(false).maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
         context.channel().config().setRecvByteBufAllocator(allocator);
+        registrationExecutor = executors.createRegistrationExecutor(context.executor());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Channel channel = (Channel) message;
-        if (connections.size() >= maxConnectionCount && !evictUnauthenticated()) {
-            // The channel is not registered with an event loop yet, so close() is unavailable.
-            channel.unsafe().closeForcibly();
-            return;
-        }
         Endpoints endpoints = new Endpoints(channel.localAddress(), channel.remoteAddress());
-        ClientConnection connection = new ClientConnection(channel, connectionCounts, () -> cancelTimer(channel));
+        ClientConnection connection =
+                new ClientConnection(channel, context.executor(), resources, executors, limits.authenticationTimeout());
         connections.put(endpoints, connection);
-        synchronized (this) {
-            authenticationTimers.put(
-                    channel,
-                    context.executor()
-                            .schedule(
-                                    () -> ClientConnection.closeChannel(channel),
-                                    authenticationTimeout.toMillis(),
-                                    TimeUnit.MILLISECONDS));
+        connection.runAtClose(() -> connections.remove(endpoints, connection));
+        connection.submitTask(
+                Objects.requireNonNull(registrationExecutor),
+                () -> connection.registerChannel(() -> context.fireChannelRead(channel)));
+        long delayNanos = acceptRate.consumeTokens(1, System.nanoTime());
+        if (delayNanos > 0 || !hasFreeDescriptor()) {
+            pauseAccepting(context, delayNanos);
         }
-        context.fireChannelRead(channel);
-        var _ = channel.closeFuture().addListener(future -> {
-            connections.remove(endpoints, connection);
-            cancelTimer(channel);
-        });
     }
 
-    private synchronized boolean evictUnauthenticated() {
-        Map.Entry<Channel, Future<?>> oldest = authenticationTimers.pollFirstEntry();
-        if (oldest == null) {
-            return false;
-        }
-        oldest.getValue().cancel(false);
-        ClientConnection.closeChannel(oldest.getKey());
-        return true;
+    /** gRPC closes only the connections that it knows. */
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connections.values().forEach(ClientConnection::closeIfUnregistered);
+        context.fireChannelInactive();
     }
 
-    private synchronized void cancelTimer(Channel channel) {
-        Future<?> timer = authenticationTimers.remove(channel);
-        if (timer != null) {
-            timer.cancel(false);
-        }
+    private boolean hasFreeDescriptor() {
+        return connections.size() < limits.maxConnectionCount() + MAX_ACCEPTS_PER_ITERATION;
+    }
+
+    private void pauseAccepting(ChannelHandlerContext context, long delayNanos) {
+        context.channel().config().setAutoRead(false);
+        Runnable resumption = () -> {
+            if (hasFreeDescriptor()) {
+                context.channel().config().setAutoRead(true);
+            } else {
+                pauseAccepting(context, 0);
+            }
+        };
+        var _ = context.executor().schedule(resumption, Math.max(MIN_PAUSE_NANOS, delayNanos), TimeUnit.NANOSECONDS);
     }
 }

@@ -1,46 +1,65 @@
 package org.nauset.validator.api;
 
-import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.grpc.EntryChunk;
 
 /** One ReadEntries call. It pulls blocks at the reader's pace and holds none between steps. */
-final class EntryStream extends ArchiveTask {
+final class EntryStream {
     /** Lets the next chunk be read and encoded while the transport sends the previous one. */
     static final int READY_THRESHOLD_BYTES = ApiMessages.TARGET_MESSAGE_BYTES;
+
+    /** The default block cache holds about twice as many entries of 300 bytes. */
+    private static final int MAX_LIVE_LAG_ENTRIES = 50_000;
 
     private final ApiContext context;
     private final CallSession session;
     private final BlockFeed feed;
     private final ResponseStream<EntryChunk> responses;
+    private final CallStep liveStep;
+    private final CallStep archiveStep;
 
-    // Only steps use these fields.
-    private long nextPosition;
+    // Only steps write these fields, under the monitor of this object.
+    private volatile long nextPosition;
     private boolean hasSentChunk;
     private @Nullable ArchiveMiss miss;
 
     EntryStream(
             ApiContext context,
-            ScheduledExecutorService executor,
-            CallSession session,
+            ServiceExecutors executors,
             BlockFeed feed,
             long fromPosition,
             ResponseStream<EntryChunk> responses) {
-        super(context, executor, responses);
         this.context = context;
-        this.session = session;
+        session = responses.getSession();
         this.feed = feed;
         this.responses = responses;
         nextPosition = fromPosition;
+        liveStep = new CallStep(context, executors.getLiveReaderExecutor(), responses, this::sendNextBlock);
+        archiveStep = new CallStep(context, executors.getReaderExecutor(), responses, this::sendNextBlock);
     }
 
-    @Override
-    void runStep() throws RefusalException {
+    int getMemberIndex() {
+        return session.caller().memberIndex();
+    }
+
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    void requestStep() {
+        selectStep().requestStep();
+    }
+
+    private CallStep selectStep() {
+        return feed.getEndPosition() - nextPosition <= MAX_LIVE_LAG_ENTRIES ? liveStep : archiveStep;
+    }
+
+    private synchronized void sendNextBlock() throws RefusalException {
         // The block is read first, so the revocation check covers every block up to it.
         CertifiedBlock block = responses.isReady() ? findNextBlock() : null;
-        if (context.clients().getClient(session.clientId()).isRevoked()) {
+        if (context.clients().getClient(session.getClientId()).isRevoked()) {
             throw new RefusalException(session.createRevokedError());
         }
         if (block == null) {
@@ -61,13 +80,10 @@ final class EntryStream extends ArchiveTask {
 
     /** Returns the block that holds nextPosition, or null to wait for the next block or a retry. */
     private @Nullable CertifiedBlock findNextBlock() throws RefusalException {
-        CertifiedBlock newest = feed.getNewestBlock();
-        long endPosition = newest == null
-                ? context.getStatus().core().nextPosition()
-                : newest.getHeader().getEndPosition();
-        if (nextPosition >= endPosition) {
+        if (nextPosition >= feed.getEndPosition()) {
             return null;
         }
+        CertifiedBlock newest = feed.getNewestBlock();
         if (newest != null && nextPosition >= newest.getHeader().firstPosition()) {
             return newest;
         }
@@ -81,7 +97,7 @@ final class EntryStream extends ArchiveTask {
                 throw new RefusalException(ServiceStatus.createUnavailableError(
                         "this validator has not stored position=" + nextPosition + " yet"));
             }
-            scheduleRetry(miss);
+            selectStep().scheduleRetry(miss);
         }
         return block;
     }

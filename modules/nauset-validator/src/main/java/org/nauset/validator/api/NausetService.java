@@ -4,15 +4,11 @@ import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ForkProofs;
@@ -31,13 +27,11 @@ import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.protocol.grpc.WatchReceiptsRequest;
 import org.nauset.validator.api.ClientDirectory.ClientState;
+import org.nauset.validator.api.fairness.FairExecutor;
 import org.nauset.validator.submission.VerificationBudget;
 
 /** The calls of nauset.proto. Each starts on an event loop, after {@link AccessInterceptor} has authorized it. */
-final class NausetService extends NausetGrpc.NausetImplBase implements AutoCloseable {
-    /** Two, so that one slow disk read does not hold up every call. */
-    private static final int THREADS_PER_POOL = 2;
-
+final class NausetService extends NausetGrpc.NausetImplBase {
     @FunctionalInterface
     private interface Query<T> {
         T computeResponse() throws RefusalException;
@@ -45,20 +39,14 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
 
     private final ApiContext context;
     private final BlockFeed feed;
-    private final KeyedCounter<Integer> entryStreamCounts;
-    private final KeyedCounter<Integer> queryCounts = new KeyedCounter<>(ApiLimits.MAX_QUERIES_PER_MEMBER);
+    private final ServiceExecutors executors;
     /** One per event loop. */
     private final Map<Executor, VerificationBudget> verificationBudgets = new ConcurrentHashMap<>();
 
-    // Bulk reads have their own threads, so that readers never delay receipts.
-    private final ScheduledExecutorService queryExecutor = createExecutor("nauset-query-");
-    private final ScheduledExecutorService readerExecutor = createExecutor("nauset-archive-");
-
-    NausetService(ApiContext context, BlockFeed feed) {
+    NausetService(ApiContext context, BlockFeed feed, ServiceExecutors executors) {
         this.context = context;
         this.feed = feed;
-        entryStreamCounts = new KeyedCounter<>(
-                ApiLimits.computeMaxEntryStreamsPerMember(context.genesis().getValidatorCount()));
+        this.executors = executors;
     }
 
     @Override
@@ -79,8 +67,8 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
         if (!checkCounter("fromOrdinal", request.getFromOrdinal(), responses)) {
             return;
         }
-        ReceiptStream stream = new ReceiptStream(
-                context, queryExecutor, feed, CallSession.getCurrent().clientId(), request.getFromOrdinal(), responses);
+        ReceiptStream stream =
+                new ReceiptStream(context, executors.getArchiveExecutor(), feed, request.getFromOrdinal(), responses);
         responses.getObserver().setOnReadyHandler(stream::handleReady);
         feed.addReceiptStream(stream);
         CallSession.runAtEndOfCall(() -> feed.removeReceiptStream(stream));
@@ -90,62 +78,43 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
     @Override
     public void getReceipt(GetReceiptRequest request, StreamObserver<ReceiptBatch> observer) {
         ResponseStream<ReceiptBatch> responses = new ResponseStream<>(observer);
-        if (checkCounter("sequence", request.getSequence(), responses) && acquireQueryPermit(responses)) {
-            new ReceiptQuery(
-                            context,
-                            queryExecutor,
-                            CallSession.getCurrent().clientId(),
-                            request.getSequence(),
-                            responses)
-                    .requestStep();
+        if (checkCounter("sequence", request.getSequence(), responses)) {
+            new ReceiptQuery(context, executors.getArchiveExecutor(), feed, request.getSequence(), responses)
+                    .startQuery();
         }
     }
 
     @Override
     public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> observer) {
-        ResponseStream<GatewayStatus> responses = new ResponseStream<>(observer);
-        ApiError stalenessError = context.getStatus().findStalenessError();
-        if (stalenessError != null) {
-            responses.failCall(stalenessError);
-            return;
-        }
-        ClientState gateway =
-                context.clients().getClient(CallSession.getCurrent().clientId());
-        responses.sendMessage(GatewayStatus.newBuilder()
-                .setLowestOpenSequence(gateway.lowestOpenSequence())
-                .setNextOrdinal(gateway.nextOrdinal())
-                .setIsRevoked(gateway.isRevoked())
-                .build());
-        responses.completeCall();
+        CallSession session = CallSession.getCurrent();
+        runQuery(session.connection().getCallExecutor(), observer, () -> {
+            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+            ClientState gateway = context.clients().getClient(session.getClientId());
+            return GatewayStatus.newBuilder()
+                    .setLowestOpenSequence(gateway.lowestOpenSequence())
+                    .setNextOrdinal(gateway.nextOrdinal())
+                    .setIsRevoked(gateway.isRevoked())
+                    .build();
+        });
     }
 
     @Override
     public void readEntries(ReadEntriesRequest request, StreamObserver<EntryChunk> observer) {
         ResponseStream<EntryChunk> responses = new ResponseStream<>(observer);
-        CallSession session = CallSession.getCurrent();
-        int memberIndex = session.caller().memberIndex();
         if (!checkCounter("fromPosition", request.getFromPosition(), responses)) {
             return;
         }
-        if (!entryStreamCounts.tryIncrement(memberIndex)) {
-            responses.failCall(ApiLimits.createLimitError("entryStreamsPerMember", entryStreamCounts.getLimit()));
-            return;
-        }
-        EntryStream stream =
-                new EntryStream(context, readerExecutor, session, feed, request.getFromPosition(), responses);
+        EntryStream stream = new EntryStream(context, executors, feed, request.getFromPosition(), responses);
         responses.getObserver().setOnReadyThreshold(EntryStream.READY_THRESHOLD_BYTES);
         responses.getObserver().setOnReadyHandler(stream::requestStep);
         feed.addEntryStream(stream);
-        CallSession.runAtEndOfCall(() -> {
-            feed.removeEntryStream(stream);
-            entryStreamCounts.decrement(memberIndex);
-        });
+        CallSession.runAtEndOfCall(() -> feed.removeEntryStream(stream));
         stream.requestStep();
     }
 
     @Override
     public void getGateway(GetGatewayRequest request, StreamObserver<GatewayRegistration> observer) {
-        runQuery(observer, () -> {
+        runQuery(executors.getArchiveExecutor(), observer, () -> {
             if (request.getClientId().size() != Digest.SIZE_BYTES) {
                 throw new RefusalException(
                         ErrorCode.MALFORMED,
@@ -157,7 +126,11 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ValidatorStatus> observer) {
-        runQuery(observer, () -> {
+        // Until the first block after the start, the checkpoint comes from the archive.
+        FairExecutor executor = feed.getNewestBlock() == null
+                ? executors.getArchiveExecutor()
+                : CallSession.getCurrent().connection().getCallExecutor();
+        runQuery(executor, observer, () -> {
             ServiceStatus status = context.getStatus();
             ValidatorStatus.Builder message = status.toMessage()
                     .setValidatorIndex(context.validatorIndex())
@@ -179,41 +152,17 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
 
     @Override
     public void getForkProofs(GetForkProofsRequest request, StreamObserver<ForkProofs> observer) {
-        runQuery(observer, () -> {
+        runQuery(executors.getArchiveExecutor(), observer, () -> {
             ForkProofs.Builder proofs = ForkProofs.newBuilder();
             context.forkProofSupplier().get().forEach(proof -> proofs.addProofs(ApiMessages.encodeValue(proof::write)));
             return proofs.build();
         });
     }
 
-    /** Waits for running reads instead of interrupting them, because an interrupt would close the store's files. */
-    @Override
-    public void close() {
-        queryExecutor.close();
-        readerExecutor.close();
-    }
-
-    private <T> void runQuery(StreamObserver<T> observer, Query<T> query) {
+    private <T> void runQuery(FairExecutor executor, StreamObserver<T> observer, Query<T> query) {
         ResponseStream<T> responses = new ResponseStream<>(observer);
-        if (acquireQueryPermit(responses)) {
-            new ArchiveTask(context, queryExecutor, responses) {
-                @Override
-                void runStep() throws RefusalException {
-                    responses.sendMessage(query.computeResponse());
-                    responses.completeCall();
-                }
-            }.requestStep();
-        }
-    }
-
-    private boolean acquireQueryPermit(ResponseStream<?> responses) {
-        int memberIndex = CallSession.getCurrent().caller().memberIndex();
-        if (!queryCounts.tryIncrement(memberIndex)) {
-            responses.failCall(ApiLimits.createLimitError("queriesPerMember", queryCounts.getLimit()));
-            return false;
-        }
-        CallSession.runAtEndOfCall(() -> queryCounts.decrement(memberIndex));
-        return true;
+        new CallStep(context, executor, responses, () -> responses.sendOnlyMessage(query.computeResponse()))
+                .requestStep();
     }
 
     private static boolean checkCounter(String name, long value, ResponseStream<?> responses) {
@@ -224,14 +173,5 @@ final class NausetService extends NausetGrpc.NausetImplBase implements AutoClose
             return false;
         }
         return true;
-    }
-
-    private static ScheduledExecutorService createExecutor(String namePrefix) {
-        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-                THREADS_PER_POOL,
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
-        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        return executor;
     }
 }

@@ -1,58 +1,101 @@
 package org.nauset.validator.api;
 
+import static org.nauset.validator.api.ReceiptBlock.NO_INDEX;
+
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ReceiptBatch;
+import org.nauset.validator.api.fairness.FairExecutor;
 
 /** One GetReceipt call. It answers NOT_FOUND only if this validator is current and its history has no gap. */
-final class ReceiptQuery extends ArchiveTask {
+final class ReceiptQuery {
+    /** Bounds the search in memory, which runs on an event loop, to about 1 ms. */
+    private static final int MAX_SEARCHED_ENTRY_COUNT = 32_768;
+
     private final ApiContext context;
+    private final BlockFeed feed;
     private final Digest gatewayId;
     private final long sequence;
     private final ResponseStream<ReceiptBatch> responses;
     private final ArchiveMiss miss;
+    private final CallStep memoryStep;
+    private final CallStep archiveStep;
 
     ReceiptQuery(
             ApiContext context,
-            ScheduledExecutorService executor,
-            Digest gatewayId,
+            FairExecutor archiveExecutor,
+            BlockFeed feed,
             long sequence,
             ResponseStream<ReceiptBatch> responses) {
-        super(context, executor, responses);
         this.context = context;
-        this.gatewayId = gatewayId;
+        this.feed = feed;
         this.sequence = sequence;
         this.responses = responses;
+        CallSession session = responses.getSession();
+        gatewayId = session.getClientId();
         miss = new ArchiveMiss(context);
+        memoryStep = new CallStep(context, session.connection().getCallExecutor(), responses, this::searchMemory);
+        archiveStep = new CallStep(context, archiveExecutor, responses, this::searchArchive);
     }
 
-    @Override
-    void runStep() throws RefusalException {
+    void startQuery() {
+        memoryStep.requestStep();
+    }
+
+    private void searchMemory() throws RefusalException {
+        if (!context.clients().isSequenceFinal(gatewayId, sequence)) {
+            checkSequenceMayBeFinal();
+        }
+        if (!trySendRecentReceipt()) {
+            archiveStep.requestStep();
+        }
+    }
+
+    private boolean trySendRecentReceipt() {
+        int remainingCount = MAX_SEARCHED_ENTRY_COUNT;
+        for (ReceiptBlock block : feed.getRecentBlocks().reversed()) {
+            int index = block.findFirstIndex(gatewayId);
+            for (; index != NO_INDEX && remainingCount > 0; index = block.getNextIndex(index), remainingCount--) {
+                EntryLeaf leaf = block.getLeaf(index);
+                if (leaf.sequence() == sequence && !leaf.kind().isRegistration()) {
+                    responses.sendOnlyMessage(block.createBatch()
+                            .addProofs(block.createProof(index))
+                            .build());
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void searchArchive() throws RefusalException {
         boolean hasExpired = miss.hasExpired();
-        boolean isArchiveComplete = miss.isArchiveComplete();
         ApiError missError = miss.findError();
         BlockArchive archive = context.archive();
         Receipt receipt = ArchiveQueries.findReceipt(archive, archive.findPositionBySequence(gatewayId, sequence));
         if (receipt != null) {
-            responses.sendMessage(ApiMessages.encodeReceipts(List.of(receipt)));
-            responses.completeCall();
+            responses.sendOnlyMessage(ApiMessages.encodeReceipts(List.of(receipt)));
             return;
         }
-        RefusalException.throwIfPresent(context.getStatus().findStalenessError());
-        if (isArchiveComplete && !context.clients().isSequenceFinal(gatewayId, sequence)) {
-            throw new RefusalException(ErrorCode.NOT_FOUND, "sequence=" + sequence + " is not final at this validator");
-        }
+        checkSequenceMayBeFinal();
         RefusalException.throwIfPresent(missError);
         if (hasExpired) {
             throw new RefusalException(ServiceStatus.createUnavailableError(
                     "the block of sequence=" + sequence + " is not certified yet"));
         }
-        scheduleRetry(miss);
+        memoryStep.scheduleRetry(miss);
+    }
+
+    private void checkSequenceMayBeFinal() throws RefusalException {
+        RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+        if (miss.isArchiveComplete() && !context.clients().isSequenceFinal(gatewayId, sequence)) {
+            throw new RefusalException(ErrorCode.NOT_FOUND, "sequence=" + sequence + " is not final at this validator");
+        }
     }
 }

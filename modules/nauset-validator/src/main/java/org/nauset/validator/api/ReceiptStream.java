@@ -1,36 +1,33 @@
 package org.nauset.validator.api;
 
-import java.util.ArrayList;
+import static org.nauset.validator.api.ReceiptBlock.NO_INDEX;
+
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.validator.api.ClientDirectory.ClientState;
+import org.nauset.validator.api.fairness.FairExecutor;
 
 /**
- * One WatchReceipts call. Receipts come from the live feed and, while the stream is behind, from the archive. Both pass
- * through {@link #sendReceipts}, which sends only the next ordinal, so the hand-over has no gap and no repeat.
+ * One WatchReceipts call. Receipts come from the live feed and, while the stream is behind, from the recent blocks in
+ * memory or from the archive. All pass through {@link #sendReceipts}, which sends only the next ordinal, so the hand-over
+ * has no gap and no repeat.
  */
-final class ReceiptStream extends ArchiveTask {
+final class ReceiptStream {
     /**
-     * Live receipts sent beyond gRPC's 32 KiB flow-control threshold before the stream falls back to the archive: a
-     * burst of five blocks for a gateway with 4,000 instructions per second.
+     * Live receipts sent beyond gRPC's 32 KiB flow-control threshold before the stream falls behind: a burst of five
+     * blocks for a gateway with 4,000 instructions per second.
      */
     private static final int MAX_EXCESS_BYTES = 512 << 10;
 
-    /** Enough to amortize a step and its flush, and few enough that other gateways wait only milliseconds. */
-    private static final int MAX_BLOCKS_PER_STEP = 8;
-
     /**
      * Reading a block costs as much for one receipt as for all, so many streams that replay separately never catch up.
-     * A step therefore reads up to this many consecutive blocks for all streams that need them, which merges their replays.
+     * A stream therefore reads up to this many consecutive blocks for all that need them, which merges their replays.
      */
     private static final int MAX_SHARED_BLOCKS = 64;
 
@@ -38,6 +35,8 @@ final class ReceiptStream extends ArchiveTask {
     private final BlockFeed feed;
     private final Digest gatewayId;
     private final ResponseStream<ReceiptBatch> responses;
+    private final CallStep memoryStep;
+    private final CallStep archiveStep;
 
     // The monitor of this object guards these fields. It is never held during an archive read.
     private long nextOrdinal;
@@ -45,75 +44,110 @@ final class ReceiptStream extends ArchiveTask {
     private @Nullable ArchiveMiss miss;
     private volatile boolean isBehind;
 
+    // Only archiveStep uses these fields. The end is exclusive.
+    private long sharedHeight;
+    private long sharedEndHeight;
+
     ReceiptStream(
             ApiContext context,
-            ScheduledExecutorService executor,
+            FairExecutor archiveExecutor,
             BlockFeed feed,
-            Digest gatewayId,
             long fromOrdinal,
             ResponseStream<ReceiptBatch> responses) {
-        super(context, executor, responses);
         this.context = context;
         this.feed = feed;
-        this.gatewayId = gatewayId;
         this.responses = responses;
+        CallSession session = responses.getSession();
+        gatewayId = session.getClientId();
         nextOrdinal = fromOrdinal;
-    }
-
-    Digest getGatewayId() {
-        return gatewayId;
+        memoryStep = new CallStep(context, session.connection().getCallExecutor(), responses, this::replayFromMemory);
+        archiveStep = new CallStep(context, archiveExecutor, responses, this::replayFromArchive);
     }
 
     /** Call when the live feed may have passed receipts by: at the start, and after a jump in heights. */
     synchronized void resynchronizeStream() {
         isBehind = true;
         if (!finishCatchUp()) {
-            requestStep();
+            memoryStep.requestStep();
         }
     }
 
     void handleReady() {
         if (isBehind) {
-            requestStep();
+            memoryStep.requestStep();
         }
     }
 
-    /** @param receipts the gateway's receipts in the newest block, in ordinal order */
-    synchronized void deliverLiveReceipts(List<Receipt> receipts) {
-        if (responses.isReady()) {
-            excessBytes = 0;
+    /** The block must already be among the feed's recent ones. */
+    void deliverLiveBlock(ReceiptBlock block) {
+        int firstIndex = block.findFirstIndex(gatewayId);
+        if (firstIndex == NO_INDEX) {
+            return;
         }
-        if (excessBytes > MAX_EXCESS_BYTES || receipts.getFirst().leaf().ordinal() > nextOrdinal) {
-            resynchronizeStream();
+        synchronized (this) {
+            if (responses.isReady()) {
+                excessBytes = 0;
+            }
+            if (excessBytes > MAX_EXCESS_BYTES || block.getLeaf(firstIndex).ordinal() > nextOrdinal) {
+                resynchronizeStream();
+            } else {
+                excessBytes += sendReceipts(block, firstIndex, /* isLive= */ true);
+                isBehind = false;
+            }
+        }
+    }
+
+    /** Sends as many receipts as flow control allows, if the stream is behind and needs this block next. */
+    boolean tryReplayBlock(ReceiptBlock block) {
+        int firstIndex = isBehind ? block.findFirstIndex(gatewayId) : NO_INDEX;
+        if (firstIndex == NO_INDEX) {
+            return false;
+        }
+        synchronized (this) {
+            return block.getLeaf(firstIndex).ordinal() <= nextOrdinal
+                    && sendReceipts(block, firstIndex, /* isLive= */ false) > 0;
+        }
+    }
+
+    /** Runs on the connection's event loop, so a stream that stops being ready stays so until {@link #handleReady}. */
+    private synchronized void replayFromMemory() {
+        if (!isBehind || finishCatchUp() || !responses.isReady()) {
+            return;
+        }
+        List<ReceiptBlock> blocks = feed.getRecentBlocks();
+        boolean hasLaterReceipt = false;
+        for (int blockIndex = blocks.size() - 1; blockIndex >= 0; blockIndex--) {
+            ReceiptBlock block = blocks.get(blockIndex);
+            int firstIndex = block.findFirstIndex(gatewayId);
+            if (firstIndex != NO_INDEX && block.getLeaf(firstIndex).ordinal() <= nextOrdinal) {
+                for (int index = blockIndex; index < blocks.size() && responses.isReady(); index++) {
+                    tryReplayBlock(blocks.get(index));
+                }
+                isBehind = !responses.isReady();
+                return;
+            }
+            hasLaterReceipt |= firstIndex != NO_INDEX;
+        }
+        if (hasLaterReceipt || nextOrdinal < context.clients().getMinCertifiedEntryCount(gatewayId)) {
+            archiveStep.requestStep();
         } else {
-            excessBytes += sendReceipts(receipts);
+            // An entry of the gateway awaits its checkpoint. Its live block shows whether anything older is missing.
             isBehind = false;
         }
     }
 
-    synchronized boolean isAwaitingReplay(long ordinal) {
-        return isBehind && ordinal == nextOrdinal && responses.isReady();
-    }
-
-    /** @param receipts the gateway's receipts up to the end of a block that another stream has read */
-    synchronized void deliverReplayedReceipts(List<Receipt> receipts) {
-        if (isAwaitingReplay(receipts.getFirst().leaf().ordinal())) {
-            sendReceipts(receipts.subList(0, Math.min(receipts.size(), ApiMessages.MAX_BATCH_RECEIPTS)));
+    /** Reads one block. */
+    private void replayFromArchive() throws RefusalException {
+        if (sharedHeight < sharedEndHeight) {
+            shareNextBlock();
+        } else if (!replayOwnBlock()) {
+            return;
         }
+        (sharedHeight < sharedEndHeight ? archiveStep : memoryStep).requestStep();
     }
 
-    @Override
-    void runStep() throws RefusalException {
-        for (int blockCount = 0; blockCount < MAX_BLOCKS_PER_STEP; blockCount++) {
-            if (!replayBlock()) {
-                return;
-            }
-        }
-        requestStep();
-    }
-
-    /** Returns false if the stream has caught up, has to wait or has used up its step. */
-    private boolean replayBlock() throws RefusalException {
+    /** Returns false if the stream has caught up or has to wait. */
+    private boolean replayOwnBlock() throws RefusalException {
         long ordinal;
         ApiError missError;
         synchronized (this) {
@@ -125,44 +159,28 @@ final class ReceiptStream extends ArchiveTask {
         }
         long position = context.archive().findPositionByOrdinal(gatewayId, ordinal);
         CertifiedBlock block = ArchiveQueries.findBlock(context.archive(), position);
-        List<Receipt> receipts = block == null ? List.of() : collectReceipts(block, position);
+        if (block != null) {
+            if (feed.shareReplayedBlock(block) > 1) {
+                sharedHeight = block.getHeight() + 1;
+                sharedEndHeight = Math.min(sharedHeight + MAX_SHARED_BLOCKS, feed.getFirstRecentHeight());
+            }
+            return true;
+        }
         synchronized (this) {
-            if (block != null) {
-                sendReceipts(receipts);
-            } else if (ordinal == nextOrdinal) {
+            if (ordinal == nextOrdinal) {
                 RefusalException.throwIfPresent(missError);
                 miss = miss == null ? new ArchiveMiss(context) : miss;
-                scheduleRetry(miss);
-                return false;
+                memoryStep.scheduleRetry(miss);
             }
-        }
-        if (block != null && feed.shareReplayedBlock(block) > 1) {
-            shareFollowingBlocks(block.getHeight());
-            requestStep();
-            return false;
-        }
-        return true;
-    }
-
-    private void shareFollowingBlocks(long previousHeight) {
-        for (long height = previousHeight + 1; height <= previousHeight + MAX_SHARED_BLOCKS; height++) {
-            CertifiedBlock block = context.archive().readBlock(height);
-            if (block == null || (!block.entries().isEmpty() && feed.shareReplayedBlock(block) == 0)) {
-                return;
-            }
+            return ordinal != nextOrdinal;
         }
     }
 
-    private List<Receipt> collectReceipts(CertifiedBlock block, long fromPosition) {
-        List<Entry> entries = block.entries();
-        List<Receipt> receipts = new ArrayList<>();
-        int index = (int) (fromPosition - block.getHeader().firstPosition());
-        for (; index < entries.size() && receipts.size() < ApiMessages.MAX_BATCH_RECEIPTS; index++) {
-            if (entries.get(index).clientId().equals(gatewayId)) {
-                receipts.add(block.createReceipt(index));
-            }
+    private void shareNextBlock() {
+        CertifiedBlock block = context.archive().readBlock(sharedHeight++);
+        if (block == null || (!block.entries().isEmpty() && feed.shareReplayedBlock(block) == 0)) {
+            sharedEndHeight = sharedHeight;
         }
-        return receipts;
     }
 
     /** The directory reflects each block before the live feed does, so every later receipt will arrive live. */
@@ -178,24 +196,32 @@ final class ReceiptStream extends ArchiveTask {
         return true;
     }
 
-    /** Sends the receipts from nextOrdinal on, and returns their size in bytes. */
-    private long sendReceipts(List<Receipt> receipts) {
-        long firstOrdinal = receipts.getFirst().leaf().ordinal();
-        if (firstOrdinal > nextOrdinal) {
-            throw new IllegalStateException(
-                    "ordinal=" + firstOrdinal + "; expected at most nextOrdinal=" + nextOrdinal);
+    /** Sends the block's receipts from nextOrdinal on, and returns their size in bytes. */
+    private long sendReceipts(ReceiptBlock block, int firstIndex, boolean isLive) {
+        long ordinal = block.getLeaf(firstIndex).ordinal();
+        if (ordinal > nextOrdinal) {
+            throw new IllegalStateException("ordinal=" + ordinal + "; expected at most nextOrdinal=" + nextOrdinal);
         }
         long sentBytes = 0;
-        while (nextOrdinal - firstOrdinal < receipts.size()) {
-            int start = (int) (nextOrdinal - firstOrdinal);
-            int end = Math.min(receipts.size(), start + ApiMessages.MAX_BATCH_RECEIPTS);
-            ReceiptBatch batch = ApiMessages.encodeReceipts(receipts.subList(start, end));
-            responses.sendMessage(batch);
-            sentBytes += batch.getSerializedSize();
-            nextOrdinal += end - start;
-            miss = null;
+        int lastIndex = firstIndex;
+        for (int index = firstIndex; index != NO_INDEX && (isLive || responses.isReady()); ) {
+            ReceiptBatch.Builder batch = block.createBatch();
+            for (; index != NO_INDEX && batch.getProofsCount() < ApiMessages.MAX_BATCH_RECEIPTS; ordinal++) {
+                if (ordinal >= nextOrdinal) {
+                    batch.addProofs(block.createProof(index));
+                }
+                lastIndex = index;
+                index = block.getNextIndex(index);
+            }
+            if (ordinal > nextOrdinal) {
+                ReceiptBatch message = batch.build();
+                responses.sendMessage(message);
+                sentBytes += message.getSerializedSize();
+                nextOrdinal = ordinal;
+                miss = null;
+            }
         }
-        if (receipts.getLast().leaf().kind() == EntryKind.REVOCATION) {
+        if (block.getLeaf(lastIndex).kind() == EntryKind.REVOCATION) {
             responses.completeCall();
         }
         return sentBytes;

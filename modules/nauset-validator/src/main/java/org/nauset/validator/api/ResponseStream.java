@@ -8,7 +8,7 @@ import org.nauset.protocol.grpc.ApiError;
 /** The responses of one call. Thread-safe; everything after the end of the call is ignored. */
 final class ResponseStream<T> {
     private final ServerCallStreamObserver<T> observer;
-    private final RefusalCounter refusals = CallSession.getCurrent().refusals();
+    private final CallSession session = CallSession.getCurrent();
     private volatile boolean isClosed;
 
     /** Must be called while gRPC starts the call. */
@@ -20,6 +20,10 @@ final class ResponseStream<T> {
     /** Only for flow-control settings and requests; responses go through this class. */
     ServerCallStreamObserver<T> getObserver() {
         return observer;
+    }
+
+    CallSession getSession() {
+        return session;
     }
 
     boolean isClosed() {
@@ -37,6 +41,12 @@ final class ResponseStream<T> {
         }
     }
 
+    /** Answers a unary call. */
+    void sendOnlyMessage(T message) {
+        sendMessage(message);
+        completeCall();
+    }
+
     synchronized void completeCall() {
         if (!isClosed) {
             isClosed = true;
@@ -47,7 +57,7 @@ final class ResponseStream<T> {
     synchronized void failCall(ApiError error) {
         if (!isClosed) {
             isClosed = true;
-            refusals.recordRefusal(error);
+            session.recordRefusal(error);
             observer.onError(ApiErrors.toException(error));
         }
     }

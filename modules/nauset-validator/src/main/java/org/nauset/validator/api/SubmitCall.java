@@ -38,6 +38,12 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
 
     private static final long MAX_REPORT_INTERVAL_NANOS = 16 * MIN_REPORT_INTERVAL_NANOS;
 
+    /** A response costs a packet, and so as much as a signature check. Refusals within this interval share one. */
+    private static final long MIN_REFUSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** About 16 KiB of results, which is below gRPC's flow-control threshold. */
+    private static final int MAX_DELAYED_RESULT_COUNT = 128;
+
     private record SkippedEnvelope(Envelope envelope, EnvelopeOutcome outcome) {}
 
     private final ApiContext context;
@@ -48,6 +54,9 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     /** Bounded by the outstanding cost limit, since each element was an outstanding envelope. Guarded by its monitor. */
     private final List<SkippedEnvelope> skippedEnvelopes = new ArrayList<>();
 
+    private final SubmitResponse.Builder unsentResponse = SubmitResponse.newBuilder();
+    private long nextResponseNanos = System.nanoTime();
+    private boolean isResponseScheduled;
     private boolean isAwaitingRequest;
     private long nextReportNanos = System.nanoTime();
     private long reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
@@ -71,6 +80,9 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     @Override
     public void onNext(SubmitRequest request) {
         isAwaitingRequest = false;
+        if (unsentResponse.getResultsCount() + request.getEnvelopesCount() > ApiMessages.MAX_REQUEST_ENVELOPES) {
+            sendResponse();
+        }
         if (request.getEnvelopesCount() > ApiMessages.MAX_REQUEST_ENVELOPES) {
             responses.failCall(ApiErrors.createError(
                     ErrorCode.MALFORMED,
@@ -79,20 +91,21 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
             return;
         }
         ApiError statusError = context.getStatus().findSubmissionError();
-        SubmitResponse.Builder response = SubmitResponse.newBuilder();
+        session.counters().recordReceivedEnvelopes(session.caller().memberIndex(), request.getEnvelopesCount());
         ApiError connectionError = session.connection().findBadSignatureError();
         for (int index = 0; index < request.getEnvelopesCount() && connectionError == null; index++) {
-            processEnvelope(request.getEnvelopes(index), statusError, request.getReportAcceptance(), response);
+            processEnvelope(request.getEnvelopes(index), statusError, request.getReportAcceptance());
             connectionError = session.connection().findBadSignatureError();
         }
-        response.setHasBacklog(tryStartBacklogReport());
-        if (response.getResultsCount() > 0 || response.getHasBacklog()) {
-            for (EnvelopeResult result : response.getResultsList()) {
-                if (result.hasError()) {
-                    session.refusals().recordRefusal(result.getError());
-                }
-            }
-            responses.sendMessage(response.build());
+        if (tryStartBacklogReport()) {
+            unsentResponse.setHasBacklog(true);
+        }
+        if (request.getReportAcceptance()
+                || connectionError != null
+                || unsentResponse.getResultsCount() >= MAX_DELAYED_RESULT_COUNT) {
+            sendResponse();
+        } else {
+            scheduleResponse();
         }
         if (connectionError != null) {
             responses.failCall(connectionError);
@@ -107,6 +120,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
 
     @Override
     public void onCompleted() {
+        sendResponse();
         responses.completeCall();
     }
 
@@ -126,6 +140,36 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         } catch (RejectedExecutionException exception) {
             // The validator is stopping, and the connection with it.
         }
+    }
+
+    private boolean hasUnsentResponse() {
+        return unsentResponse.getResultsCount() > 0 || unsentResponse.getHasBacklog();
+    }
+
+    private void scheduleResponse() {
+        if (hasUnsentResponse() && !isResponseScheduled) {
+            isResponseScheduled = true;
+            Runnable task = () -> {
+                isResponseScheduled = false;
+                sendResponse();
+            };
+            var _ = session.connection()
+                    .getEventLoop()
+                    .schedule(task, nextResponseNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void sendResponse() {
+        if (hasUnsentResponse()) {
+            responses.sendMessage(unsentResponse.build());
+            unsentResponse.clear();
+            nextResponseNanos = System.nanoTime() + MIN_REFUSAL_INTERVAL_NANOS;
+        }
+    }
+
+    private void addRefusal(EnvelopeResult result) {
+        session.recordRefusal(result.getError());
+        unsentResponse.addResults(result);
     }
 
     private boolean tryStartBacklogReport() {
@@ -150,25 +194,22 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         }
     }
 
-    private void processEnvelope(
-            ByteString encoded,
-            @Nullable ApiError statusError,
-            boolean reportsAcceptance,
-            SubmitResponse.Builder response) {
+    private void processEnvelope(ByteString encoded, @Nullable ApiError statusError, boolean reportsAcceptance) {
         Envelope envelope;
         try {
             envelope = Envelope.decode(ApiMessages.toBytes(encoded));
         } catch (MalformedException exception) {
-            response.addResults(EnvelopeResult.newBuilder()
+            addRefusal(EnvelopeResult.newBuilder()
                     .setDisposition(EnvelopeResult.Disposition.REFUSED)
-                    .setError(createMalformedError(exception)));
+                    .setError(createMalformedError(exception))
+                    .build());
             return;
         }
         ApiError error = admitEnvelope(envelope, statusError);
         if (error != null) {
-            response.addResults(ApiMessages.createRejection(envelope, EnvelopeResult.Disposition.REFUSED, error));
+            addRefusal(ApiMessages.createRejection(envelope, EnvelopeResult.Disposition.REFUSED, error));
         } else if (reportsAcceptance) {
-            response.addResults(ApiMessages.createAcceptance(envelope));
+            unsentResponse.addResults(ApiMessages.createAcceptance(envelope));
         }
     }
 
@@ -190,7 +231,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
             return statusError;
         }
         if (!envelope.getKind().isRegistration()) {
-            ClientState gateway = context.clients().getClient(session.clientId());
+            ClientState gateway = context.clients().getClient(session.getClientId());
             long endSequence =
                     envelope.getFirstSequence() + envelope.getPayloads().size();
             if (endSequence <= gateway.lowestOpenSequence()) {
@@ -230,7 +271,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         return envelope.getKind().isRegistration()
                 ? caller.role() == CallerRole.MEMBER
                         && envelope.decodeIdentity().memberIndex() == caller.memberIndex()
-                : caller.role() == CallerRole.GATEWAY && envelope.getClientId().equals(session.clientId());
+                : caller.role() == CallerRole.GATEWAY && envelope.getClientId().equals(session.getClientId());
     }
 
     private void reportSkippedEnvelopes() {

@@ -4,7 +4,9 @@ import java.util.Locale;
 import java.util.function.Supplier;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.api.ApiServer;
+import org.nauset.validator.api.ResourceKind;
 import org.nauset.validator.api.ServiceStatus;
+import org.nauset.validator.api.fairness.Account;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.nauset.validator.submission.SubmissionStatistics;
 
@@ -19,14 +21,25 @@ public final class ServiceMetrics {
         metrics.addGauge("client_streams", "Open client streams.", server::getEntryStreamCount, "kind", "entries");
         metrics.addCounter(
                 "client_buffer_overflows",
-                "Client connections closed at their member's limit on buffered bytes.",
-                server::getBufferOverflowCount);
+                "Client connections closed at the limit on buffered bytes.",
+                () -> server.getResources().getEvictionCount(ResourceKind.BUFFERED_BYTES));
+        for (ResourceKind kind : ResourceKind.values()) {
+            metrics.addCounter(
+                    "client_evictions",
+                    "Client connections closed to free a shared resource.",
+                    () -> server.getResources().getEvictionCount(kind),
+                    "resource",
+                    kind.getLabel());
+        }
+        for (int memberIndex = Account.UNAUTHENTICATED; memberIndex < server.getMemberCount(); memberIndex++) {
+            registerMember(metrics, server, memberIndex);
+        }
         for (ErrorCode code : ErrorCode.values()) {
             if (code != ErrorCode.UNRECOGNIZED && code.getNumber() != 0) {
                 metrics.addCounter(
                         "refusals",
                         "Refused envelopes and calls.",
-                        () -> server.getRefusalCount(code),
+                        () -> server.getCounters().getRefusalCount(code),
                         "code",
                         code.name().toLowerCase(Locale.ROOT));
             }
@@ -42,6 +55,49 @@ public final class ServiceMetrics {
                 "disk_nearly_full",
                 "1 while submissions are refused for lack of space.",
                 () -> status.get().isDiskNearlyFull() ? 1 : 0);
+    }
+
+    private static void registerMember(MetricRegistry metrics, ApiServer server, int memberIndex) {
+        String member = memberIndex == Account.UNAUTHENTICATED ? "unauthenticated" : Integer.toString(memberIndex);
+        metrics.addCounter(
+                "member_refusals",
+                "Refused envelopes and calls.",
+                () -> server.getCounters().getMemberRefusalCount(memberIndex),
+                "member",
+                member);
+        metrics.addCounter(
+                "member_service_cpu_seconds",
+                "CPU time of handshakes, unary calls, replays and entry streams.",
+                () -> (double) server.getServiceCpuNanos(memberIndex) / 1e9,
+                "member",
+                member);
+        for (ResourceKind kind : ResourceKind.values()) {
+            if (kind == ResourceKind.BUFFERED_BYTES
+                    || (kind == ResourceKind.HANDSHAKES) == (memberIndex == Account.UNAUTHENTICATED)) {
+                metrics.addGauge(
+                        "member_resource_usage",
+                        "The amount held of a resource that clients share.",
+                        () -> server.getResources().getAmount(kind, memberIndex),
+                        "member",
+                        member,
+                        "resource",
+                        kind.getLabel());
+            }
+        }
+        if (memberIndex != Account.UNAUTHENTICATED) {
+            metrics.addCounter(
+                    "member_envelopes_received",
+                    "Submitted envelopes, accepted or not.",
+                    () -> server.getCounters().getReceivedEnvelopeCount(memberIndex),
+                    "member",
+                    member);
+            metrics.addGauge(
+                    "reader_lag_entries",
+                    "Certified entries that the member's slowest reader has not been sent.",
+                    () -> server.computeReaderLag(memberIndex),
+                    "member",
+                    member);
+        }
     }
 
     private static void registerSubmissions(MetricRegistry metrics, Supplier<SubmissionStatistics> statistics) {

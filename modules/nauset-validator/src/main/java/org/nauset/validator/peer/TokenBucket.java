@@ -1,21 +1,21 @@
 package org.nauset.validator.peer;
 
 /** A rate limit with a burst allowance. Thread-safe. Times are values of System.nanoTime. */
-final class TokenBucket {
+public final class TokenBucket {
     private final double nanosPerToken;
     private final long burstNanos;
     /** The time at which the balance is, or was, zero. */
     private long zeroBalanceNanos;
 
     /** The bucket starts full. */
-    TokenBucket(long tokensPerSecond, long burstTokens, long nowNanos) {
+    public TokenBucket(long tokensPerSecond, long burstTokens, long nowNanos) {
         nanosPerToken = 1e9 / (double) tokensPerSecond;
         burstNanos = (long) ((double) burstTokens * nanosPerToken);
         zeroBalanceNanos = nowNanos - burstNanos;
     }
 
     /** Takes tokenCount tokens only if the balance covers them. */
-    synchronized boolean tryConsume(long tokenCount, long nowNanos) {
+    public synchronized boolean tryConsume(long tokenCount, long nowNanos) {
         long newZeroBalanceNanos = computeZeroBalanceNanos(tokenCount, nowNanos);
         if (newZeroBalanceNanos - nowNanos > 0) {
             return false;
@@ -25,7 +25,7 @@ final class TokenBucket {
     }
 
     /** Takes tokenCount tokens, and returns the nanoseconds for which the balance stays negative. */
-    synchronized long consumeTokens(long tokenCount, long nowNanos) {
+    public synchronized long consumeTokens(long tokenCount, long nowNanos) {
         zeroBalanceNanos = computeZeroBalanceNanos(tokenCount, nowNanos);
         return Math.max(0, zeroBalanceNanos - nowNanos);
     }

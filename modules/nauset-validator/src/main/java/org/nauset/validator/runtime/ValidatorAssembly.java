@@ -27,6 +27,7 @@ import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.api.ApiContext;
+import org.nauset.validator.api.ApiLimits;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.config.StorageConfig;
@@ -207,7 +208,8 @@ final class ValidatorAssembly {
                 config.credentials().tlsIdentity(),
                 eventLoops,
                 SocketTransport.getServerChannelType(),
-                extensions.getInterceptors());
+                extensions.getInterceptors(),
+                ApiLimits.createDefaults(ApiLimits.DEFAULT_MAX_CONNECTION_COUNT));
         return resources.addResource(apiServer);
     }
 

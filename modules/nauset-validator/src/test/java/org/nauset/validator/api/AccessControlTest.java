@@ -10,8 +10,6 @@ import static org.nauset.validator.api.ApiFixture.startCall;
 import static org.nauset.validator.api.ApiFixture.waitUntil;
 
 import io.grpc.ManagedChannel;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +90,8 @@ final class AccessControlTest {
             assertThatExceptionOfType(ClientException.class).isThrownBy(() -> client.getStatus(1));
 
             // Validator 0 would have refused the token for validator 1.
-            assertThat(fixture.server.getRefusalCount(ErrorCode.BAD_SIGNATURE)).isZero();
+            assertThat(fixture.server.getCounters().getRefusalCount(ErrorCode.BAD_SIGNATURE))
+                    .isZero();
         }
     }
 
@@ -166,7 +165,7 @@ final class AccessControlTest {
                 .toList();
         waitUntil(() -> fixture.server.getReceiptStreamCount() == streams.size());
         assertThat(startCall(stub::watchReceipts, request).waitForError().getMessage())
-                .contains("streamsPerCaller");
+                .contains("resource=streams", "limit=64");
         streams.forEach(stream -> stream.getRequestStream().cancel("test", null));
         waitUntil(() -> fixture.server.getReceiptStreamCount() == 0);
         fixture.appendBlock(1, gateway);
@@ -182,7 +181,7 @@ final class AccessControlTest {
             requestStatus(fixture.connectAs(gateway)).takeResponse();
         }
         assertThat(requestStatus(fixture.connectAs(gateway)).waitForError().getMessage())
-                .contains("connectionsPerCaller");
+                .contains("resource=connections", "limit=32");
         firstChannel.shutdownNow();
         waitUntil(() -> fixture.server.getConnectionCount() == ApiLimits.MAX_CONNECTIONS_PER_CALLER);
         assertThat(requestStatus(fixture.connectAs(gateway)).takeResponse().getValidatorIndex())
@@ -191,7 +190,7 @@ final class AccessControlTest {
 
     @Test
     void closesConnectionThatDoesNotAuthenticate() throws Exception {
-        try (ApiFixture limited = new ApiFixture(new ConnectionTable(10, Duration.ofSeconds(3)))) {
+        try (ApiFixture limited = new ApiFixture(10, Duration.ofSeconds(3))) {
             var stream =
                     startCall(limited.connectAs(gateway)::watchReceipts, WatchReceiptsRequest.getDefaultInstance());
             waitUntil(() -> limited.server.getReceiptStreamCount() == 1);
@@ -200,20 +199,6 @@ final class AccessControlTest {
             waitUntil(() -> limited.server.getConnectionCount() == 1);
             limited.appendBlock(1, gateway);
             assertThat(stream.takeResponse().getProofsCount()).isEqualTo(1);
-        }
-    }
-
-    @Test
-    void evictsOnlyUnauthenticatedConnectionsAtTheLimit() throws Exception {
-        try (ApiFixture limited = new ApiFixture(new ConnectionTable(1, Duration.ofMinutes(1)));
-                Socket idleSocket = new Socket(InetAddress.getLoopbackAddress(), limited.server.getPort())) {
-            waitUntil(() -> limited.server.getConnectionCount() == 1);
-            NausetStub stub = limited.connectAs(gateway);
-            requestStatus(stub).takeResponse();
-            assertThat(idleSocket.getInputStream().read()).isEqualTo(-1);
-            assertThat(requestStatus(limited.connectAs(READER)).waitForError().getCode())
-                    .isEqualTo(ErrorCode.UNAVAILABLE);
-            assertThat(requestStatus(stub).takeResponse().getValidatorIndex()).isZero();
         }
     }
 

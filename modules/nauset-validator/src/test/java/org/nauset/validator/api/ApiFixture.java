@@ -2,8 +2,11 @@ package org.nauset.validator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
@@ -87,8 +90,9 @@ final class ApiFixture implements AutoCloseable {
     final InMemoryLedger ledger = new InMemoryLedger(GENESIS);
     final ManualClock clock = new ManualClock();
     final SubmissionQueue queue = new SubmissionQueue(GENESIS, 0, clock, () -> {}, _ -> {});
-    final BufferBudget bufferBudget = new BufferBudget(GENESIS.getValidatorCount(), MAX_BUFFER_BYTES);
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    final ApiContext context = new ApiContext(
+            GENESIS, SIGNING_CONTEXT, 0, queue, ledger, ledger, this::getStatus, List::of, failures::add);
     final ApiServer server;
     volatile CoreStatus.Phase phase = CoreStatus.Phase.ACTIVE;
     volatile long millisSinceCheckpoint;
@@ -99,22 +103,20 @@ final class ApiFixture implements AutoCloseable {
     private final List<ManagedChannel> channels = new ArrayList<>();
 
     ApiFixture() {
-        this(new ConnectionTable(ApiLimits.MAX_CONNECTIONS, Duration.ofMinutes(1)));
+        this(ApiLimits.DEFAULT_MAX_CONNECTION_COUNT, Duration.ofMinutes(1));
     }
 
-    ApiFixture(ConnectionTable connections) {
+    ApiFixture(int maxConnectionCount, Duration authenticationTimeout) {
         SigningKey validatorKey = Ed25519Keys.createSigningKey(
                 CLUSTER.memberSecrets().getFirst().validatorSeed().toByteArray());
         server = new ApiServer(
-                new ApiContext(
-                        GENESIS, SIGNING_CONTEXT, 0, queue, ledger, ledger, this::getStatus, List::of, failures::add),
+                context,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 TlsIdentity.generate(SIGNING_CONTEXT, 0, validatorKey),
                 eventLoops,
                 NioServerSocketChannel.class,
                 List.of(),
-                connections,
-                bufferBudget);
+                new ApiLimits(maxConnectionCount, authenticationTimeout, MAX_BUFFER_BYTES, 0.5));
         try {
             server.start();
         } catch (IOException exception) {
@@ -146,8 +148,25 @@ final class ApiFixture implements AutoCloseable {
         return recorder;
     }
 
+    /** Makes the server hold a unary call's request. A streaming descriptor lets the client flush it. */
+    static <RequestT, ResponseT> void sendWithoutHalfClose(
+            NausetStub stub, MethodDescriptor<RequestT, ResponseT> method, RequestT request) {
+        ClientCall<RequestT, ResponseT> call = stub.getChannel()
+                .newCall(
+                        method.toBuilder()
+                                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                                .build(),
+                        CallOptions.DEFAULT);
+        call.start(new ClientCall.Listener<>() {}, new Metadata());
+        call.sendMessage(request);
+    }
+
     static void waitUntil(BooleanSupplier condition) {
         Polling.waitUntil("the condition holds", Duration.ofSeconds(30), condition);
+    }
+
+    long getBufferedBytes(int memberIndex) {
+        return server.getResources().getAmount(ResourceKind.BUFFERED_BYTES, memberIndex);
     }
 
     ManagedChannel openChannel() throws SSLException {
@@ -173,6 +192,13 @@ final class ApiFixture implements AutoCloseable {
     /** Certifies, reports and then stores a block with entryCount instructions of each gateway. */
     CertifiedBlock appendBlock(int entryCount, TestCaller... gateways) {
         return publishBlock(applyBlock(entryCount, gateways));
+    }
+
+    /** Like appendBlock for a block from before the validator's start, which only the archive holds. */
+    CertifiedBlock archiveBlock(int entryCount, TestCaller... gateways) {
+        CertifiedBlock block = applyBlock(entryCount, gateways);
+        ledger.storeBlock(block);
+        return block;
     }
 
     CertifiedBlock applyBlock(int entryCount, TestCaller... gateways) {

@@ -11,20 +11,27 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.nauset.validator.peer.SocketTransport;
 
 final class ConnectionTableTest {
     private static final int CONNECTION_COUNT = 40;
 
+    @AutoClose
+    private final ApiFixture fixture = new ApiFixture();
+
+    @AutoClose
+    private final ServiceExecutors executors = new ServiceExecutors(0.5, fixture.failures::add);
+
     @Test
     void acceptsAllWaitingConnectionsInOneIteration() throws Exception {
-        ConnectionTable table = new ConnectionTable(CONNECTION_COUNT, Duration.ofMinutes(1));
+        ApiLimits limits = ApiLimits.createDefaults(ApiLimits.DEFAULT_MAX_CONNECTION_COUNT);
+        ConnectionTable table = new ConnectionTable(limits, new ApiResources(fixture.context, limits), executors);
         EventLoopGroup eventLoops =
                 SocketTransport.createEventLoops(1, Thread.ofPlatform().factory());
         CompletableFuture<Void> connected = new CompletableFuture<>();

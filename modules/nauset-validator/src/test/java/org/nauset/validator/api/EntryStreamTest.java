@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
@@ -86,12 +87,49 @@ final class EntryStreamTest {
     }
 
     @Test
-    void limitsEntryStreamsPerMember() throws Exception {
+    void refusesAnEntryStreamAboveTheKeysLimitAtOnce() throws Exception {
         NausetStub stub = fixture.connectAs(READER);
-        int limit = ApiLimits.computeMaxEntryStreamsPerMember(4);
+        int limit = ApiLimits.MAX_STREAMS_PER_CALLER;
         IntStream.range(0, limit).forEach(_ -> readEntries(stub, 0));
         waitUntil(() -> fixture.server.getEntryStreamCount() == limit);
-        assertThat(readEntries(stub, 0).waitForError().getMessage()).contains("entryStreamsPerMember");
+        assertThat(readEntries(stub, 0).waitForError().getMessage()).contains("resource=entry_streams", "limit=64");
+    }
+
+    @Test
+    void refusesTheMemberThatHoldsAllEntryStreamsAndServesAnother() throws Exception {
+        CertifiedBlock block = fixture.appendBlock(1, gateway);
+        List<NausetStub> stubs = new ArrayList<>();
+        for (int keyIndex = 0; keyIndex < 5; keyIndex++) {
+            TestCaller reader = TestCaller.create(
+                    CallerRole.READER,
+                    keyIndex / 4,
+                    ApiFixture.CLUSTER.clientSeeds().get(keyIndex));
+            fixture.ledger.enrolClient(reader.caller().toIdentity());
+            stubs.add(fixture.connectAs(reader));
+        }
+        for (int streamIndex = 0; streamIndex < 128; streamIndex++) {
+            expectBlock(readEntries(stubs.get(streamIndex % 4), 0), block);
+        }
+
+        ApiError error = readEntries(stubs.getFirst(), 0).waitForError();
+        assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(error.getMessage()).contains("amount=128 of capacity=128");
+        expectBlock(readEntries(stubs.getLast(), 0), block);
+    }
+
+    @Test
+    void reportsTheLagOfAReaderUntilItHasReadEverything() throws Exception {
+        List<CertifiedBlock> blocks =
+                List.of(fixture.appendBlock(12_000, gateway), fixture.appendBlock(12_000, gateway));
+        var stream = readEntries(fixture.connectAs(READER), 0);
+        waitUntil(() -> fixture.server.getEntryStreamCount() == 1);
+        assertThat(fixture.server.computeReaderLag(0)).isBetween(12_000L, 24_000L);
+        assertThat(fixture.server.computeReaderLag(1)).isZero();
+
+        for (CertifiedBlock block : blocks) {
+            expectBlock(stream, block);
+        }
+        waitUntil(() -> fixture.server.computeReaderLag(0) == 0);
     }
 
     private static ResponseRecorder<ReadEntriesRequest, EntryChunk> readEntries(NausetStub stub, long fromPosition) {

@@ -22,6 +22,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.validator.api.ClientDirectory.ClientState;
 
@@ -33,6 +34,10 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     private final NavigableMap<Long, CertifiedBlock> storedBlocks = new ConcurrentSkipListMap<>();
     final AtomicInteger signatureCheckCount = new AtomicInteger();
     volatile @Nullable RuntimeException readFailure;
+    final AtomicInteger archiveReadCount = new AtomicInteger();
+    /** The number of each client's newest entries that await a checkpoint. */
+    volatile long uncertifiedEntryCount;
+
     volatile long height;
     volatile long nextPosition;
     private volatile long firstRetainedHeight = 1;
@@ -41,8 +46,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     InMemoryLedger(Genesis genesis) {
         this.genesis = genesis;
         signingContext = genesis.computeSigningContext();
-        genesis.initialClients()
-                .forEach(identity -> clients.put(identity.computeId(), new ClientState(identity, false, 0, 0)));
+        genesis.initialClients().forEach(this::enrolClient);
+    }
+
+    void enrolClient(ClientIdentity identity) {
+        clients.put(identity.computeId(), new ClientState(identity, false, 0, 0));
     }
 
     /** Applies entryCount entries of each client, interleaved, and returns their block without storing it. */
@@ -104,6 +112,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     }
 
     @Override
+    public long getMinCertifiedEntryCount(Digest clientId) {
+        return getClient(clientId).nextOrdinal() - uncertifiedEntryCount;
+    }
+
+    @Override
     public boolean isSequenceFinal(Digest clientId, long sequence) {
         return sequence < getClient(clientId).lowestOpenSequence();
     }
@@ -119,6 +132,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
 
     @Override
     public @Nullable CertifiedBlock readBlock(long blockHeight) {
+        archiveReadCount.incrementAndGet();
         RuntimeException failure = readFailure;
         if (failure != null) {
             throw failure;
@@ -174,6 +188,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     }
 
     private long findPosition(Predicate<Entry> condition) {
+        archiveReadCount.incrementAndGet();
         return storedBlocks.values().stream()
                 .flatMap(block -> block.entries().stream())
                 .filter(condition)

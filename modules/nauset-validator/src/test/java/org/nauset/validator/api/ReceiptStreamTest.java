@@ -62,7 +62,9 @@ final class ReceiptStreamTest {
     @Test
     void replaysToSeveralGatewaysFromDifferentOrdinalsWithoutGapOrRepeat() throws Exception {
         TestCaller other = getGateway(1);
-        for (int blockIndex = 0; blockIndex < 200; blockIndex++) {
+        // The first 200 blocks are only in the archive.
+        int blockCount = 200 + BlockFeed.MAX_RECENT_BLOCK_COUNT;
+        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
             fixture.appendBlock(3, gateway, other);
         }
         List<NausetStub> stubs = List.of(fixture.connectAs(gateway), fixture.connectAs(other));
@@ -71,8 +73,35 @@ final class ReceiptStreamTest {
             streams.add(watchReceipts(stubs.get(index % 2), 7L * index));
         }
         for (int index = 0; index < 8; index++) {
-            expectOrdinals(index % 2 == 0 ? gateway : other, streams.get(index), 7L * index, 600);
+            expectOrdinals(index % 2 == 0 ? gateway : other, streams.get(index), 7L * index, 3L * blockCount);
         }
+    }
+
+    @Test
+    void servesRecentAndUncertifiedOrdinalsWithoutReadingTheArchive() throws Exception {
+        TestCaller idleGateway = getGateway(2);
+        fixture.archiveBlock(5, gateway, idleGateway);
+        var markerStream = watchReceipts(fixture.connectAs(getGateway(1)), 0);
+        waitUntil(() -> fixture.server.getReceiptStreamCount() == 1);
+        for (int blockIndex = 0; blockIndex < BlockFeed.MAX_RECENT_BLOCK_COUNT; blockIndex++) {
+            fixture.appendBlock(2, gateway, getGateway(1));
+            markerStream.takeResponse();
+        }
+        fixture.ledger.archiveReadCount.set(0);
+
+        NausetStub stub = fixture.connectAs(gateway);
+        expectOrdinals(watchReceipts(stub, 6), 6, 5 + 2 * BlockFeed.MAX_RECENT_BLOCK_COUNT);
+        expectOrdinals(getReceipt(stub, 5), 5, 6);
+        fixture.ledger.uncertifiedEntryCount = 1;
+        CertifiedBlock uncertified = fixture.applyBlock(1, idleGateway);
+        NausetStub idleStub = fixture.connectAs(idleGateway);
+        var idleStream = watchReceipts(idleStub, 5);
+        // One connection's calls take their turns in order.
+        startCall(idleStub::getStatus, GetStatusRequest.getDefaultInstance()).takeResponse();
+        fixture.publishBlock(uncertified);
+        expectOrdinals(idleGateway, idleStream, 5, 6);
+
+        assertThat(fixture.ledger.archiveReadCount).hasValue(0);
     }
 
     @Test
@@ -108,6 +137,8 @@ final class ReceiptStreamTest {
         }
         var markerStream = watchReceipts(fixture.connectAs(getGateway(1)), 0);
         waitUntil(() -> fixture.server.getReceiptStreamCount() == 2);
+        // A jump in heights removes the recent blocks from memory.
+        fixture.applyBlock(0, gateway);
         fixture.server.handleCertifiedBlock(fixture.applyBlock(1, getGateway(1)));
         markerStream.takeResponse();
         assertThat(stream.drainResponses()).hasSizeLessThan(8);
@@ -141,7 +172,7 @@ final class ReceiptStreamTest {
 
     @Test
     void reportsDeletedHistoryWithFirstRetainedPosition() throws Exception {
-        fixture.appendBlock(2, gateway);
+        fixture.archiveBlock(2, gateway);
         fixture.ledger.deleteBlocksBelow(fixture.appendBlock(2, gateway));
         NausetStub stub = fixture.connectAs(gateway);
         var stream = watchReceipts(stub, 0);

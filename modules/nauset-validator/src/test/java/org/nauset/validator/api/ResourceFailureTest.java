@@ -6,10 +6,6 @@ import static org.nauset.validator.api.ApiFixture.startCall;
 import static org.nauset.validator.api.ApiFixture.waitUntil;
 
 import com.google.protobuf.ByteString;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor.MethodType;
 import java.net.InetAddress;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -19,7 +15,6 @@ import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
@@ -38,7 +33,7 @@ final class ResourceFailureTest {
 
     @Test
     void reportsAnUnexpectedArchiveExceptionAsAFailure() throws Exception {
-        fixture.appendBlock(1, getGateway(0));
+        fixture.archiveBlock(1, getGateway(0));
         RuntimeException failure = new IllegalStateException("injected");
         fixture.ledger.readFailure = failure;
 
@@ -58,16 +53,8 @@ final class ResourceFailureTest {
                 .build();
         for (int callCount = 1; callCount <= 3; callCount++) {
             long expectedBytes = (long) (callCount - 1) * request.getSerializedSize();
-            waitUntil(() -> fixture.bufferBudget.getBufferedBytes(0) == expectedBytes);
-            // A streaming descriptor makes the client flush without a half-close.
-            ClientCall<GetGatewayRequest, GatewayRegistration> call = stub.getChannel()
-                    .newCall(
-                            NausetGrpc.getGetGatewayMethod().toBuilder()
-                                    .setType(MethodType.BIDI_STREAMING)
-                                    .build(),
-                            CallOptions.DEFAULT);
-            call.start(new ClientCall.Listener<>() {}, new Metadata());
-            call.sendMessage(request);
+            waitUntil(() -> fixture.getBufferedBytes(0) == expectedBytes);
+            ApiFixture.sendWithoutHalfClose(stub, NausetGrpc.getGetGatewayMethod(), request);
         }
 
         assertOnlyOtherMemberRemains(otherStub);
@@ -104,7 +91,7 @@ final class ResourceFailureTest {
             assertThat(call.takeResponse().getResults(0).getError().getCode()).isEqualTo(ErrorCode.MALFORMED);
         }
 
-        assertThat(fixture.bufferBudget.getBufferedBytes(0)).isZero();
+        assertThat(fixture.getBufferedBytes(0)).isZero();
     }
 
     @Test
@@ -131,8 +118,9 @@ final class ResourceFailureTest {
     }
 
     private void assertOnlyOtherMemberRemains(NausetStub otherStub) throws Exception {
-        waitUntil(() -> fixture.server.getConnectionCount() == 1 && fixture.bufferBudget.getBufferedBytes(0) == 0);
-        assertThat(fixture.server.getBufferOverflowCount()).isOne();
+        waitUntil(() -> fixture.server.getConnectionCount() == 1 && fixture.getBufferedBytes(0) == 0);
+        assertThat(fixture.server.getResources().getEvictionCount(ResourceKind.BUFFERED_BYTES))
+                .isOne();
         assertThat(startCall(otherStub::getStatus, GetStatusRequest.getDefaultInstance())
                         .takeResponse()
                         .getValidatorIndex())

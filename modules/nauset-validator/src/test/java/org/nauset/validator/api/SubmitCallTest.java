@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -63,7 +64,8 @@ final class SubmitCallTest {
                 .extracting(Envelope::getFirstSequence)
                 .containsExactly(4L + sequenceWindow);
         assertThat(fixture.ledger.signatureCheckCount).hasValue(2);
-        assertThat(fixture.server.getRefusalCount(ErrorCode.MALFORMED)).isEqualTo(2);
+        assertThat(fixture.server.getCounters().getRefusalCount(ErrorCode.MALFORMED))
+                .isEqualTo(2);
     }
 
     @Test
@@ -78,7 +80,8 @@ final class SubmitCallTest {
         fixture.millisSinceCheckpoint = 0;
         fixture.isDiskNearlyFull = true;
         assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("freeDiskBytes=1234");
-        assertThat(fixture.server.getRefusalCount(ErrorCode.UNAVAILABLE)).isEqualTo(3);
+        assertThat(fixture.server.getCounters().getRefusalCount(ErrorCode.UNAVAILABLE))
+                .isEqualTo(3);
         fixture.isDiskNearlyFull = false;
         assertThat(submitEnvelope(stream, envelope).hasError()).isFalse();
         fixture.revokeClient(gateway);
@@ -121,10 +124,34 @@ final class SubmitCallTest {
         assertThat(result.getError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(result.getError().getMessage()).contains("certifiedHeight=0", "clusterHeight=6");
         assertThat(result.getError().getRetryDelayMillis()).isPositive();
-        assertThat(fixture.server.getRefusalCount(ErrorCode.UNAVAILABLE)).isEqualTo(1);
+        assertThat(fixture.server.getCounters().getRefusalCount(ErrorCode.UNAVAILABLE))
+                .isEqualTo(1);
 
         fixture.lagBlockCount = 0;
         assertThat(submitEnvelope(stream, envelope).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void reportsEveryDelayedRefusalInOrderBeforeTheCallEnds() throws Exception {
+        fixture.phase = CoreStatus.Phase.RECOVERING;
+        var stream = openStream(gateway);
+        List<Long> sequences = LongStream.range(0, 500).boxed().toList();
+        for (long sequence : sequences) {
+            stream.getRequestStream()
+                    .onNext(SubmitRequest.newBuilder()
+                            .addEnvelopes(ApiMessages.toByteString(
+                                    gateway.signInstruction(sequence, 10).getEncoded()))
+                            .build());
+        }
+        stream.getRequestStream().onCompleted();
+
+        assertThat(stream.drainResponses())
+                .flatExtracting(SubmitResponse::getResultsList)
+                .extracting(EnvelopeResult::getFirstSequence)
+                .isEqualTo(sequences);
+        assertThat(fixture.ledger.signatureCheckCount).hasValue(0);
+        assertThat(fixture.server.getCounters().getMemberRefusalCount(0)).isEqualTo(500);
+        assertThat(fixture.server.getCounters().getReceivedEnvelopeCount(0)).isEqualTo(500);
     }
 
     @Test

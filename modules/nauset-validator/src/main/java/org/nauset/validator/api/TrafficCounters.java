@@ -1,0 +1,39 @@
+package org.nauset.validator.api;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** Counts since the start. A refusal is a refused envelope or a failed call. Thread-safe. */
+public final class TrafficCounters {
+    private final Map<ErrorCode, LongAdder> refusalsByCode = new ConcurrentHashMap<>();
+    private final Map<Integer, LongAdder> refusalsByMember = new ConcurrentHashMap<>();
+    private final Map<Integer, LongAdder> envelopesByMember = new ConcurrentHashMap<>();
+
+    public long getRefusalCount(ErrorCode code) {
+        return getCounter(refusalsByCode, code).sum();
+    }
+
+    public long getMemberRefusalCount(int memberIndex) {
+        return getCounter(refusalsByMember, memberIndex).sum();
+    }
+
+    public long getReceivedEnvelopeCount(int memberIndex) {
+        return getCounter(envelopesByMember, memberIndex).sum();
+    }
+
+    void recordRefusal(int memberIndex, ApiError error) {
+        getCounter(refusalsByCode, error.getCode()).increment();
+        getCounter(refusalsByMember, memberIndex).increment();
+    }
+
+    void recordReceivedEnvelopes(int memberIndex, int envelopeCount) {
+        getCounter(envelopesByMember, memberIndex).add(envelopeCount);
+    }
+
+    private static <K> LongAdder getCounter(Map<K, LongAdder> counters, K key) {
+        return counters.computeIfAbsent(key, _ -> new LongAdder());
+    }
+}

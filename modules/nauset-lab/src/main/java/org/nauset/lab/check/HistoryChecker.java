@@ -23,24 +23,39 @@ public final class HistoryChecker {
         this.hasRetention = hasRetention;
     }
 
-    /** @param history the results of all load shards and of the honest validators */
-    public void checkHistory(RunHistory history, ViolationLog violations) {
+    /**
+     * Returns the number of gateways whose receipts could not be compared with the order.
+     *
+     * @param history the results of all load shards and of the honest validators
+     * @param hasFinalQuorum true if the cluster had a quorum after the last receipt. Otherwise only validators that are
+     *     down may hold the newest blocks, so a receipt beyond every order is unchecked and not lost.
+     */
+    public int checkHistory(RunHistory history, boolean hasFinalQuorum, ViolationLog violations) {
         checkValidators(history, violations);
         List<GatewayHistory> gateways = collectGateways(history.shards(), violations);
+        history.readers().forEach(reader -> violations.addViolations(reader.violations()));
+        if (!hasFinalQuorum && history.orders().isEmpty()) {
+            return gatewayCount;
+        }
         OrderDigest order = OrderChecker.checkOrders(history.orders(), hasRetention, violations);
         if (order == null) {
-            return;
+            return gatewayCount;
         }
         if (order.gatewayEntryCounts().size() != gatewayCount) {
             violations.addViolation(
                     "the order of validator=%d has gatewayCount=%d; expected %d",
                     order.validatorIndex(), order.gatewayEntryCounts().size(), gatewayCount);
-            return;
+            return gatewayCount;
         }
         if (order.endPosition() == 0) {
             violations.addViolation("the longest order has endPosition=0, so the run checked nothing");
         }
-        gateways.forEach(new ReceiptChecker(order, history.unreceiptedEntries(), violations)::checkGateway);
+        history.readers().forEach(reader -> OrderChecker.checkReader(reader, order, violations));
+        List<GatewayHistory> checkedGateways = gateways.stream()
+                .filter(gateway -> hasFinalQuorum || gateway.lastPosition() < order.endPosition())
+                .toList();
+        checkedGateways.forEach(new ReceiptChecker(order, history.unreceiptedEntries(), violations)::checkGateway);
+        return gatewayCount - checkedGateways.size();
     }
 
     private void checkValidators(RunHistory history, ViolationLog violations) {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.ShardHistory;
 import org.nauset.lab.history.ViolationLog;
 import org.nauset.lab.history.Violations;
@@ -25,6 +26,9 @@ public final class MergeCommand implements Callable<Integer> {
     /** An instruction is unfinished although the scenario keeps a quorum. Exit code 2 is a usage error. */
     public static final int UNFINISHED_EXIT_CODE = 3;
 
+    /** The run ended without a quorum, and no order that could be read reaches the highest receipt. */
+    private static final int UNCHECKED_EXIT_CODE = 4;
+
     @Parameters(paramLabel = "SCENARIO", description = "The scenario file of the run.")
     @SuppressWarnings("NullAway.Init") // Set by picocli.
     private Path scenarioFile;
@@ -41,7 +45,8 @@ public final class MergeCommand implements Callable<Integer> {
     /**
      * Writes summary.json and time-series.csv to resultsDirectory, and prints the summary as one line.
      *
-     * @return the exit code: 1 if there is a violation, otherwise {@link #UNFINISHED_EXIT_CODE} or 0
+     * @return the exit code: 1 if there is a violation, otherwise {@link #UNCHECKED_EXIT_CODE},
+     *     {@link #UNFINISHED_EXIT_CODE} or 0
      */
     public static int mergeResults(Scenario scenario, Path resultsDirectory) {
         Set<Integer> honestValidators = IntStream.range(0, scenario.validatorCount())
@@ -52,19 +57,33 @@ public final class MergeCommand implements Callable<Integer> {
         List<ShardMeasurements> shards = ShardMeasurements.FILES.readResults(resultsDirectory);
         ViolationLog violationLog = new ViolationLog();
         boolean hasRetention = scenario.validatorSettings().containsKey("retention_bytes");
-        new HistoryChecker(scenario.gatewayCount(), honestValidators, hasRetention).checkHistory(history, violationLog);
+        RunMeasurements measurements = new RunMeasurements(scenario.load(), shards);
+        boolean hasFinalQuorum = history.hasCheckpointAfter(measurements.computeActiveUntilUnixMillis());
+        int uncheckedGatewayCount = new HistoryChecker(scenario.gatewayCount(), honestValidators, hasRetention)
+                .checkHistory(history, hasFinalQuorum, violationLog);
+        checkReaders(scenario, history.readers(), violationLog);
         checkShards(scenario, shards, history.shards(), violationLog);
 
         Violations violations = violationLog.getViolations();
         violations.descriptions().forEach(description -> System.err.println("violation: " + description));
-        RunMeasurements measurements = new RunMeasurements(scenario.load(), shards);
         TimeSeriesFile.write(resultsDirectory.resolve("time-series.csv"), scenario, measurements);
         String summary = JsonDocuments.formatDocument(
-                RunSummary.createSummary(scenario, measurements, history, violations), false);
+                RunSummary.createSummary(
+                        scenario,
+                        measurements,
+                        history,
+                        new RunSummary.Verdict(violations, hasFinalQuorum, uncheckedGatewayCount)),
+                false);
         TextFiles.writeText(resultsDirectory.resolve("summary.json"), summary + "\n");
         System.out.println(summary);
         if (violations.count() > 0) {
             return 1;
+        }
+        if (uncheckedGatewayCount > 0) {
+            System.err.printf(
+                    "the run ended without a quorum; unchecked_gateway_count=%d have receipts beyond every order%n",
+                    uncheckedGatewayCount);
+            return UNCHECKED_EXIT_CODE;
         }
         long unfinishedCount = measurements.sumMeasuredLoad().getUnfinishedCount();
         if (unfinishedCount > 0 && scenario.keepsQuorum()) {
@@ -73,6 +92,16 @@ public final class MergeCommand implements Callable<Integer> {
             return UNFINISHED_EXIT_CODE;
         }
         return 0;
+    }
+
+    private static void checkReaders(Scenario scenario, List<ReaderHistory> readers, ViolationLog violations) {
+        List<Integer> indexes =
+                readers.stream().map(ReaderHistory::readerIndex).sorted().toList();
+        List<Integer> expectedIndexes =
+                IntStream.range(0, scenario.listReaders().size()).boxed().toList();
+        if (!indexes.equals(expectedIndexes)) {
+            violations.addViolation("there are results of readers=%s; expected %s", indexes, expectedIndexes);
+        }
     }
 
     private static void checkShards(
@@ -91,8 +120,7 @@ public final class MergeCommand implements Callable<Integer> {
         if (startMillis.size() > 1) {
             violations.addViolation("the shards have startMillis=%s; expected one value", startMillis);
         }
-        List<Integer> expectedSeconds =
-                Phase.computePhases(scenario).stream().map(Phase::fromSecond).toList();
+        List<Integer> expectedSeconds = Phase.listBoundarySeconds(scenario);
         for (ShardMeasurements shard : shards) {
             List<Integer> seconds = shard.phases().stream()
                     .map(ShardMeasurements.PhaseMembers::fromSecond)

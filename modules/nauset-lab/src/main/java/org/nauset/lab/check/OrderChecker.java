@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.history.OrderDigest;
+import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.ViolationLog;
 
 /** Checks that the validators' orders are gap-free and prefixes of one order. */
@@ -43,6 +44,23 @@ final class OrderChecker {
                 "none of orderCount=%d orders covers all positions before endPosition=%d, so the receipts are unchecked",
                 orders.size(), endPosition);
         return null;
+    }
+
+    /** @param order an order that covers all positions */
+    static void checkReader(ReaderHistory reader, OrderDigest order, ViolationLog violations) {
+        for (OrderDigest.Segment segment : order.segments()) {
+            List<Long> hashes = reader.blocks().hashes();
+            long position = 0;
+            for (int i = 0; i < Math.min(hashes.size(), segment.hashes().size()); i++) {
+                if (!hashes.get(i).equals(segment.hashes().get(i))) {
+                    violations.addViolation(
+                            "reader=%d and validator=%d conflict in the block at position=%d",
+                            reader.readerIndex(), order.validatorIndex(), position);
+                    return;
+                }
+                position += segment.entryCounts().get(i);
+            }
+        }
     }
 
     /** Adds the blocks of order to those of the previous orders, up to the first that overlaps a different one. */

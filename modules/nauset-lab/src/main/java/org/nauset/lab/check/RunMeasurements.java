@@ -1,7 +1,6 @@
 package org.nauset.lab.check;
 
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,14 +44,14 @@ final class RunMeasurements {
         return shards;
     }
 
-    /** By member index, the instructions of the phases that start from fromSecond to before untilSecond. */
-    Collection<Outcomes> sumMembers(int fromSecond, int untilSecond) {
+    /** By member index, the instructions between two of the seconds in {@code Phase.listBoundarySeconds}. */
+    List<Outcomes> sumMembers(int fromSecond, int untilSecond) {
         Map<Integer, Outcomes> members = new TreeMap<>();
         shards.stream()
                 .flatMap(shard -> shard.phases().stream())
                 .filter(phase -> fromSecond <= phase.fromSecond() && phase.fromSecond() < untilSecond)
                 .forEach(phase -> addEncoded(members, 0, phase.members()));
-        return members.values();
+        return List.copyOf(members.values());
     }
 
     Outcomes sumReconnects() {
@@ -85,16 +84,41 @@ final class RunMeasurements {
 
     /** The instructions that were scheduled from fromSecond to before untilSecond. */
     Outcomes sumSeconds(int fromSecond, int untilSecond) {
-        Outcomes sum = new Outcomes();
-        seconds.subMap(fromSecond, untilSecond).values().forEach(sum::addOutcomes);
-        return sum;
+        return Outcomes.sumOutcomes(seconds.subMap(fromSecond, untilSecond).values());
     }
 
     /** Every 10 s window that starts at a whole second; one shorter window if the interval is shorter. */
     List<Outcomes> computeWindows(int fromSecond, int untilSecond) {
-        return IntStream.rangeClosed(fromSecond, Math.max(fromSecond, untilSecond - WINDOW_SECONDS))
+        return streamWindowStarts(fromSecond, untilSecond)
                 .mapToObj(second -> sumSeconds(second, Math.min(untilSecond, second + WINDOW_SECONDS)))
                 .toList();
+    }
+
+    /** The lowest rate at which receipts arrived in any of the same windows. */
+    double computeMinWindowRate(int fromSecond, int untilSecond) {
+        return streamWindowStarts(fromSecond, untilSecond)
+                .mapToDouble(second -> computeReceiptRate(second, Math.min(untilSecond, second + WINDOW_SECONDS)))
+                .min()
+                .orElseThrow();
+    }
+
+    double computeReceiptRate(int fromSecond, int untilSecond) {
+        return IntStream.range(fromSecond, untilSecond)
+                .mapToLong(this::getReceiptCount)
+                .average()
+                .orElse(0);
+    }
+
+    private static IntStream streamWindowStarts(int fromSecond, int untilSecond) {
+        return IntStream.rangeClosed(fromSecond, Math.max(fromSecond, untilSecond - WINDOW_SECONDS));
+    }
+
+    /** The last receipt of the run, or the end of the drain if an instruction is unfinished. */
+    long computeActiveUntilUnixMillis() {
+        return shards.stream()
+                .mapToLong(shard -> shard.startEpochMillis() + shard.activeUntilMillis())
+                .max()
+                .orElse(0);
     }
 
     /** Counts receipts by arrival, so a backlog that is finalized during the drain does not raise the rate. */

@@ -1,10 +1,13 @@
 package org.nauset.lab.check;
 
+import static org.nauset.lab.check.SummaryValues.computeWorstP99Millis;
+import static org.nauset.lab.check.SummaryValues.findMaximum;
+import static org.nauset.lab.check.SummaryValues.roundValue;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,33 +15,56 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.lab.history.OrderDigest;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.Outcomes;
+import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.Phase;
 import org.nauset.lab.scenario.Scenario;
 
 /** Builds the summary of a run. docs/lab-measurement.md defines its fields. */
 final class RunSummary {
-    /** Failover and resends end within this time after a fault starts or ends; it equals one latency window. */
-    private static final int SETTLING_SECONDS = 10;
+    /** The result of the history check. */
+    record Verdict(Violations violations, boolean hasFinalQuorum, int uncheckedGatewayCount) {}
+
+    /** An instruction that was scheduled this long before a fault may still be in flight at its start. */
+    private static final int IN_FLIGHT_SECONDS = 3;
 
     private final ObjectNode root = JsonNodeFactory.instance.objectNode();
+    private final Scenario scenario;
+    private final RunMeasurements measurements;
+    private final IntervalSummary intervals;
 
-    private RunSummary() {}
+    private RunSummary(Scenario scenario, RunMeasurements measurements, RunHistory history) {
+        this.scenario = scenario;
+        this.measurements = measurements;
+        intervals = new IntervalSummary(
+                scenario,
+                measurements,
+                history.reports(),
+                new ReaderLags(scenario, measurements.getShards(), history.readers()));
+    }
 
     static ObjectNode createSummary(
-            Scenario scenario, RunMeasurements measurements, RunHistory history, Violations violations) {
-        RunSummary summary = new RunSummary();
-        summary.addTotals(scenario, measurements);
-        summary.root.put("violation_count", violations.count());
-        summary.root.putPOJO("violations", violations.descriptions());
+            Scenario scenario, RunMeasurements measurements, RunHistory history, Verdict verdict) {
+        RunSummary summary = new RunSummary(scenario, measurements, history);
+        summary.addTotals();
+        summary.root
+                .put("violation_count", verdict.violations().count())
+                .putPOJO("violations", verdict.violations().descriptions())
+                .put("ended_without_quorum", !verdict.hasFinalQuorum())
+                .put("unchecked_gateway_count", verdict.uncheckedGatewayCount());
         summary.addValidators(history);
-        summary.addCoverage(scenario, history.orders());
-        summary.addPhases(scenario, measurements);
-        summary.addMembers(measurements);
-        summary.addGenerators(measurements);
+        summary.addCoverage(history.orders());
+        summary.addPhases();
+        summary.addOutages(history.reports());
+        if (!scenario.lateReaders().isEmpty()) {
+            summary.intervals.readerLags().addLateReaders(summary.root.putArray("late_readers"));
+        }
+        summary.addMembers();
+        summary.addGenerators();
+        summary.addSeries();
         return summary.root;
     }
 
-    private void addTotals(Scenario scenario, RunMeasurements measurements) {
+    private void addTotals() {
         Outcomes total = measurements.sumMeasuredLoad();
         root.put("offered_count", total.getOfferedCount())
                 .put("finalized_count", total.getFinalizedCount())
@@ -51,7 +77,7 @@ final class RunSummary {
                 .put("p50_ms", total.computePercentileMillis(50))
                 .put("p99_ms", total.computePercentileMillis(99))
                 .put("max_ms", total.computePercentileMillis(100));
-        addWorstLatencies(root, measurements, 0, measurements.getLoadEndSecond());
+        intervals.addFields(root, new Phase(0, measurements.getLoadEndSecond(), List.of()));
         root.put("longest_gap_ms", measurements.computeLongestGapMillis());
         Outcomes reconnects = measurements.sumReconnects();
         if (reconnects.getOfferedCount() > 0) {
@@ -59,31 +85,6 @@ final class RunSummary {
                     .put("reconnect_p50_ms", reconnects.computePercentileMillis(50))
                     .put("reconnect_max_ms", reconnects.computePercentileMillis(100));
         }
-    }
-
-    private static void addWorstLatencies(
-            ObjectNode node, RunMeasurements measurements, int fromSecond, int untilSecond) {
-        node.put("worst_window_p99_ms", computeWorstP99Millis(measurements.computeWindows(fromSecond, untilSecond)))
-                .put("worst_member_p99_ms", computeWorstP99Millis(measurements.sumMembers(fromSecond, untilSecond)));
-    }
-
-    private static @Nullable Long computeWorstP99Millis(Collection<Outcomes> groups) {
-        return findMaximum(groups.stream()
-                .filter(Outcomes::hasLatencies)
-                .<@Nullable Long>map(outcomes -> outcomes.computePercentileMillis(99))
-                .toList());
-    }
-
-    /** A null value is infinite. Returns null for no value too. */
-    private static <T extends Comparable<T>> @Nullable T findMaximum(List<@Nullable T> values) {
-        T maximum = null;
-        for (T value : values) {
-            if (value == null) {
-                return null;
-            }
-            maximum = maximum == null || value.compareTo(maximum) > 0 ? value : maximum;
-        }
-        return maximum;
     }
 
     private void addValidators(RunHistory history) {
@@ -95,12 +96,6 @@ final class RunSummary {
                         .mapToLong(ValidatorReport::maxLiveHeapBytes)
                         .max()
                         .orElse(0));
-        var cpuCores = reports.stream()
-                .filter(report -> report.cpuCores() > 0)
-                .mapToDouble(ValidatorReport::cpuCores)
-                .summaryStatistics();
-        root.put("cpu_cores_per_validator", roundValue(cpuCores.getAverage()));
-        root.put("max_cpu_cores_per_validator", roundValue(Math.max(0, cpuCores.getMax())));
         List<@Nullable Double> rejoinSeconds = new ArrayList<>();
         List<@Nullable Double> catchUpSeconds = new ArrayList<>();
         for (ValidatorReport report : reports) {
@@ -115,7 +110,7 @@ final class RunSummary {
         }
     }
 
-    private void addCoverage(Scenario scenario, List<OrderDigest> orders) {
+    private void addCoverage(List<OrderDigest> orders) {
         long endPosition =
                 orders.stream().mapToLong(OrderDigest::endPosition).max().orElse(0);
         root.put("order_length", endPosition).put("checked_validator_count", orders.size());
@@ -130,7 +125,7 @@ final class RunSummary {
         }
     }
 
-    private void addPhases(Scenario scenario, RunMeasurements measurements) {
+    private void addPhases() {
         ArrayNode phases = root.putArray("phases");
         for (Phase phase : Phase.computePhases(scenario)) {
             Outcomes outcomes = measurements.sumSeconds(phase.fromSecond(), phase.untilSecond());
@@ -142,17 +137,63 @@ final class RunSummary {
                     .put("p99_ms", outcomes.computePercentileMillis(99))
                     .put("offered_count", outcomes.getOfferedCount())
                     .put("refused_count", outcomes.getRefusedCount())
-                    .put("unfinished_count", outcomes.getUnfinishedCount());
-            addWorstLatencies(node, measurements, phase.fromSecond(), phase.untilSecond());
-            int settledSecond = phase.fromSecond() + SETTLING_SECONDS;
-            if (settledSecond < phase.untilSecond()) {
-                Outcomes settled = measurements.sumSeconds(settledSecond, phase.untilSecond());
+                    .put("unfinished_count", outcomes.getUnfinishedCount())
+                    .put(
+                            "finalized_per_second",
+                            roundValue(measurements.computeReceiptRate(phase.fromSecond(), phase.untilSecond())))
+                    .put(
+                            "onset_worst_window_p99_ms",
+                            computeWorstP99Millis(measurements.computeWindows(
+                                    Math.max(0, phase.fromSecond() - IN_FLIGHT_SECONDS), phase.untilSecond())));
+            if (phase.getSettledSecond() < phase.untilSecond()) {
+                Outcomes settled = measurements.sumSeconds(phase.getSettledSecond(), phase.untilSecond());
                 node.put("settled_p99_ms", settled.computePercentileMillis(99));
+            }
+            intervals.addFields(node, phase);
+            if (outcomes.getRefusedCount() > 0) {
+                node.putPOJO(
+                        "member_refused_counts",
+                        measurements.sumMembers(phase.fromSecond(), phase.untilSecond()).stream()
+                                .map(Outcomes::getRefusedCount)
+                                .toList());
             }
         }
     }
 
-    private void addMembers(RunMeasurements measurements) {
+    private void addOutages(List<ValidatorReport> reports) {
+        List<Outage> outages = Outage.findOutages(scenario, reports);
+        ArrayNode nodes = root.putArray("outages");
+        for (int i = 0; i < outages.size(); i++) {
+            Outage outage = outages.get(i);
+            int untilSecond = Math.min(
+                    measurements.getLoadEndSecond(),
+                    i + 1 < outages.size()
+                            ? (int) outages.get(i + 1).fromSeconds() - IN_FLIGHT_SECONDS
+                            : Integer.MAX_VALUE);
+            ObjectNode node =
+                    nodes.addObject().put("from_seconds", outage.fromSeconds()).putNull("quorum_seconds");
+            if (outage.untilSeconds() < Fault.NO_END_SECONDS) {
+                node.put("quorum_seconds", roundValue(outage.untilSeconds()));
+                addRecovery(node, "from_quorum", (int) outage.untilSeconds(), untilSecond);
+                addRecovery(node, "recovered", outage.getRecoveredSecond(), untilSecond);
+            }
+        }
+    }
+
+    private void addRecovery(ObjectNode outage, String fieldName, int fromSecond, int untilSecond) {
+        if (fromSecond < untilSecond) {
+            Outcomes outcomes = measurements.sumSeconds(fromSecond, untilSecond);
+            outage.putObject(fieldName)
+                    .put("from_seconds", fromSecond)
+                    .put("refused_count", outcomes.getRefusedCount())
+                    .put("p99_ms", outcomes.computePercentileMillis(99))
+                    .put(
+                            "worst_window_p99_ms",
+                            computeWorstP99Millis(measurements.computeWindows(fromSecond, untilSecond)));
+        }
+    }
+
+    private void addMembers() {
         ArrayNode offeredCounts = root.putArray("member_offered_counts");
         ArrayNode refusedCounts = root.putArray("member_refused_counts");
         ArrayNode p99Millis = root.putArray("member_p99_ms");
@@ -163,12 +204,23 @@ final class RunSummary {
         }
     }
 
-    private void addGenerators(RunMeasurements measurements) {
+    private void addGenerators() {
         ObjectNode generators = root.putObject("load_generators");
         measurements.getShards().forEach(shard -> generators.putPOJO(shard.shardName(), shard.generator()));
     }
 
-    private static double roundValue(double value) {
-        return Math.round(value * 100) / 100.0;
+    private void addSeries() {
+        ObjectNode series = root.putObject("series");
+        for (int second = 0; second < measurements.getLoadEndSecond(); second++) {
+            Outcomes outcomes = measurements.sumSeconds(second, second + 1);
+            series.withArrayProperty("p50_ms").add(outcomes.computePercentileMillis(50));
+            series.withArrayProperty("p99_ms").add(outcomes.computePercentileMillis(99));
+            series.withArrayProperty("refused_count").add(outcomes.getRefusedCount());
+            series.withArrayProperty("receipt_count").add(measurements.getReceiptCount(second));
+            series.withArrayProperty("cpu_cores_per_host")
+                    .add(roundValue(intervals
+                            .computeCores(second, second + 1, ValidatorReport.CpuInterval::hostCpuMillis)
+                            .getAverage()));
+        }
     }
 }

@@ -11,22 +11,29 @@ import org.nauset.lab.history.ResultFiles;
  * What was sampled from one honest validator's process.
  *
  * @param isRunning true if it ran at the end, so that its order must have been read
- * @param cpuCores CPU seconds per second after the warm-up
  * @param violations failures of the process, such as an unplanned exit
  */
 public record ValidatorReport(
         int validatorIndex,
         boolean isRunning,
         long maxLiveHeapBytes,
-        double cpuCores,
+        List<CpuInterval> cpuIntervals,
         List<Integer> mutedValidators,
         List<Restart> restarts,
         List<String> violations) {
 
     public static final ResultFiles<ValidatorReport> FILES = new ResultFiles<>("validator", ValidatorReport.class);
 
-    /** Seconds from the start of the process until it signs again, and until it has all history; null if never. */
+    /** The CPU time of the process and of its host between two samples, around the fault time {@code midpointSeconds}. */
+    public record CpuInterval(double midpointSeconds, long elapsedMillis, long cpuMillis, long hostCpuMillis) {}
+
+    /**
+     * Seconds from the start of the process until it signs again, and until it has all history; null if never.
+     *
+     * @param startSeconds the fault time of that start
+     */
     public record Restart(
+            double startSeconds,
             @JsonSetter(nulls = Nulls.SET) @Nullable Double rejoinSeconds,
             @JsonSetter(nulls = Nulls.SET) @Nullable Double catchUpSeconds) {}
 

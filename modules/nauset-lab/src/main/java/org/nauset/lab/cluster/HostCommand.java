@@ -49,6 +49,8 @@ public final class HostCommand implements Callable<Integer> {
     /** The time before the warm-up that a validator needs to start and to accept its gateways' connections. */
     private static final Duration VALIDATOR_START_LEAD = Duration.ofSeconds(20);
 
+    private static final Duration MIN_TRAINING_LEAD = Duration.ofSeconds(60);
+
     @Option(names = "--dir", required = true, paramLabel = "D", description = "The output of prepare.")
     private Path clusterDirectory;
 
@@ -89,13 +91,14 @@ public final class HostCommand implements Callable<Integer> {
             names = "--quiet-seconds",
             paramLabel = "S",
             defaultValue = "5",
-            description = "The drain is over when the order has not grown for this long. Default: ${DEFAULT-VALUE}.")
+            description = "The drain is over when no client is connected and the order has not grown for this long."
+                    + " Default: ${DEFAULT-VALUE}.")
     private double quietSeconds;
 
     @Option(
             names = "--max-log-bytes",
             paramLabel = "N",
-            defaultValue = "262144",
+            defaultValue = "131072",
             description = "At the end, a longer log loses its middle. Default: ${DEFAULT-VALUE}.")
     private int maxLogBytes;
 
@@ -135,12 +138,12 @@ public final class HostCommand implements Callable<Integer> {
                 jvmOptions,
                 restartsAfterCrash);
         installValidator(setup, cluster);
-        prepareAotCache();
+        prepareAotCache(scenario);
         boolean hasFailed;
         try (ValidatorSupervisor supervisor = new ValidatorSupervisor(setup, clock)) {
             Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
             ResultCollector collector = new ResultCollector(supervisor, cluster, recordOptions.getStride());
-            waitUntilDrained(supervisor, clock);
+            waitUntilDrained(supervisor, collector, clock);
             collector.collectResults(setup.outputDirectory());
             hasFailed = supervisor.hasFailed() && scenario.isHonest(validatorIndex);
         }
@@ -160,14 +163,20 @@ public final class HostCommand implements Callable<Integer> {
         }
     }
 
-    /** If the load starts too soon, the training run continues beside the validator, and serves its restarts. */
-    private void prepareAotCache() throws InterruptedException {
+    /** If the load starts too soon, a training run would compete with it, so it is made only for a planned restart. */
+    private void prepareAotCache(Scenario scenario) throws InterruptedException {
+        boolean expectsRestart = restartsAfterCrash
+                || scenario.getValidatorFaults(validatorIndex).stream()
+                        .anyMatch(fault -> fault.action().stopsProcess() && fault.hasEnd());
+        Duration lead = Duration.between(Instant.now(), Instant.ofEpochSecond(startUnixSeconds));
+        if (!expectsRestart && lead.compareTo(MIN_TRAINING_LEAD) < 0) {
+            return;
+        }
         Thread.ofPlatform()
                 .name("aot-cache")
                 .daemon()
                 .start(AotCacheWriter::createIfPossible)
-                .join(Duration.between(Instant.now(), Instant.ofEpochSecond(startUnixSeconds))
-                        .minus(VALIDATOR_START_LEAD));
+                .join(lead.minus(VALIDATOR_START_LEAD));
     }
 
     private String getRunDirectoryPrefix() {
@@ -210,26 +219,28 @@ public final class HostCommand implements Callable<Integer> {
         return settings;
     }
 
-    /**
-     * The other hosts' progress is visible only in the order, so the drain is over when the order has stopped growing.
-     * A fault that ends, or a validator that restarts, counts as activity.
-     */
-    private void waitUntilDrained(ValidatorSupervisor supervisor, FaultClock clock) throws InterruptedException {
-        Scenario scenario = supervisor.getSetup().scenario();
-        double lastActivitySeconds = scenario.computeLastChangeSeconds();
-        long lastPosition = -1;
-        while (clock.getFaultTimeSeconds() < scenario.load().getDrainEndSeconds() + quietSeconds
-                && !supervisor.isDownToEnd()) {
-            long position = supervisor
+    private void waitUntilDrained(ValidatorSupervisor supervisor, ResultCollector collector, FaultClock clock)
+            throws InterruptedException {
+        DrainDetector detector = new DrainDetector(supervisor.getSetup().scenario(), quietSeconds);
+        boolean hasPrefetched = false;
+        while (!supervisor.isDownToEnd()) {
+            double nowSeconds = clock.getFaultTimeSeconds();
+            supervisor
                     .findCurrentSample()
-                    .map(sample -> sample.getValue(MetricsSample.Column.NEXT_POSITION))
-                    .orElse(lastPosition);
-            if (position != lastPosition || supervisor.isCatchingUp()) {
-                lastPosition = position;
-                lastActivitySeconds = Math.max(lastActivitySeconds, clock.getFaultTimeSeconds());
+                    .ifPresent(sample -> detector.recordSample(
+                            clock.toFaultTimeSeconds(sample.unixMillis()),
+                            sample.getValue(MetricsSample.Column.NEXT_POSITION),
+                            sample.getValue(MetricsSample.Column.CLIENT_CONNECTION_COUNT)));
+            if (supervisor.isCatchingUp()) {
+                detector.recordCatchUp(nowSeconds);
             }
-            if (clock.getFaultTimeSeconds() >= lastActivitySeconds + quietSeconds) {
+            DrainDetector.State state = detector.getState(nowSeconds);
+            if (state == DrainDetector.State.DRAINED) {
                 return;
+            }
+            if (state == DrainDetector.State.ORDER_STABLE && !hasPrefetched) {
+                hasPrefetched = true;
+                collector.prefetchOrder();
             }
             Thread.sleep(POLL_INTERVAL);
         }

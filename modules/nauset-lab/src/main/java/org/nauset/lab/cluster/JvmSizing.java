@@ -23,6 +23,9 @@ final class JvmSizing {
             "-XX:Tier4MinInvocationThreshold=2000",
             "-XX:Tier4CompileThreshold=40000");
 
+    private static final int MIN_LOAD_HEAP_MEBIBYTES = 512;
+    private static final int CONNECTIONS_PER_MEBIBYTE = 10;
+
     private JvmSizing() {}
 
     static List<String> createValidatorOptions(int validatorCount) {
@@ -39,14 +42,17 @@ final class JvmSizing {
     }
 
     /**
-     * Without a limit, each shard would size its thread pools for the whole machine. A collector pause would count as
-     * latency (journal/history-checking.md).
+     * Without a limit, each shard would size its thread pools for the whole machine. A collector pause, or the first
+     * use of a heap page, would count as latency (journal/history-checking.md).
      */
-    static List<String> createLoadOptions() {
+    static List<String> createLoadOptions(int connectionCount) {
+        int heapMebibytes = MIN_LOAD_HEAP_MEBIBYTES + connectionCount / CONNECTIONS_PER_MEBIBYTE;
         return List.of(
                 "-XX:-UseG1GC",
                 "-XX:+UseZGC",
-                "-Xms1g",
+                "-XX:+AlwaysPreTouch",
+                "-Xms" + heapMebibytes + "m",
+                "-XX:SoftMaxHeapSize=" + heapMebibytes + "m",
                 "-Xmx4g",
                 "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
     }

@@ -38,14 +38,16 @@ final class LocalRun implements AutoCloseable {
     /** Lets every process read the origin before it passes. */
     private static final long ORIGIN_LEAD_MILLIS = 500;
     /** After its drain, a load shard looks up unfinished instructions and writes its results. */
-    private static final double LOAD_EXIT_TIMEOUT_SECONDS = 180;
+    static final double LOAD_EXIT_TIMEOUT_SECONDS = 180;
     /** Even after a drain that took all of its time, the validators get this long to agree on the last blocks. */
     private static final double MIN_CATCH_UP_SECONDS = 10;
 
     private static final Duration EMULATOR_EXIT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
-    /** Three connections per gateway stay below a limit of 20,000 descriptors. */
-    private static final int MAX_GATEWAYS_PER_SHARD = 5_000;
+    /** Below a common limit of 20,000 descriptors. */
+    private static final int MAX_CONNECTIONS_PER_SHARD = 17_000;
+    /** Two idle rounds after the drain, a new checkpoint shows that the cluster still has a quorum. */
+    private static final long QUORUM_CHECK_MILLIS = 1000;
 
     private final Scenario scenario;
     private final Path scenarioFile;
@@ -71,7 +73,13 @@ final class LocalRun implements AutoCloseable {
         this.recordStride = recordStride;
         this.clock = new FaultClock(scenario);
         this.emulators = new ChildProcesses(outputDirectory.resolve("links"), JvmSizing.createEmulatorOptions());
-        this.loadShards = new ChildProcesses(outputDirectory.resolve("load"), JvmSizing.createLoadOptions());
+        int shardConnectionCount = Math.min(
+                MAX_CONNECTIONS_PER_SHARD,
+                scenario.gatewayCount()
+                        * scenario.estimateGatewayConnectionCount()
+                        / scenario.network().countSites());
+        this.loadShards =
+                new ChildProcesses(outputDirectory.resolve("load"), JvmSizing.createLoadOptions(shardConnectionCount));
     }
 
     /** Returns when every validator is ready. */
@@ -107,7 +115,8 @@ final class LocalRun implements AutoCloseable {
                 .map(scenario::getValidatorSite)
                 .toList();
         for (int site = 0; site < scenario.network().countSites(); site++) {
-            startLoadShards(site, Math.ceilDiv(Collections.frequency(gatewaySites, site), MAX_GATEWAYS_PER_SHARD));
+            startLoadShards(
+                    site, Collections.frequency(gatewaySites, site) * scenario.estimateGatewayConnectionCount());
         }
         loadShards.waitUntilReady(START_TIMEOUT);
         clock.setOrigin(System.currentTimeMillis() + ORIGIN_LEAD_MILLIS);
@@ -130,10 +139,10 @@ final class LocalRun implements AutoCloseable {
     void collectResults() throws IOException, InterruptedException {
         double timeoutSeconds =
                 Math.max(MIN_CATCH_UP_SECONDS, scenario.load().getDrainEndSeconds() - clock.getFaultTimeSeconds());
-        long drainedUnixMillis = System.currentTimeMillis();
+        long minSampleUnixMillis = System.currentTimeMillis() + QUORUM_CHECK_MILLIS;
         ValidatorProcesses.waitUntil(
                 () -> clock.getFaultTimeSeconds() > scenario.computeLastChangeSeconds()
-                        && supervisors.stream().allMatch(supervisor -> isUpToDate(supervisor, drainedUnixMillis)),
+                        && supervisors.stream().allMatch(supervisor -> isUpToDate(supervisor, minSampleUnixMillis)),
                 Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
         LOGGER.info("reading the orders up to position={}", findEndPosition());
         collectors.parallelStream().forEach(collector -> collector.collectResults(getResultsDirectory()));
@@ -224,7 +233,9 @@ final class LocalRun implements AutoCloseable {
         supervisors.add(new ValidatorSupervisor(setup, clock));
     }
 
-    private void startLoadShards(int site, int partCount) throws IOException {
+    private void startLoadShards(int site, int connectionCount) throws IOException {
+        boolean hasReader = scenario.listReaders().stream().anyMatch(reader -> reader.site() == site);
+        int partCount = Math.max(hasReader ? 1 : 0, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_SHARD));
         List<Object> arguments = new ArrayList<>(List.of(
                 "load",
                 scenarioFile,

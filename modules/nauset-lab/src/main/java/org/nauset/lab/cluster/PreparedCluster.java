@@ -1,5 +1,6 @@
 package org.nauset.lab.cluster;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
+import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.GenesisFile;
@@ -50,7 +52,8 @@ public final class PreparedCluster {
                 scenario.computeGatewayMembers(),
                 new SecureRandom());
         Files.createDirectories(directory);
-        GenesisFile.write(getGenesisFile(directory), cluster.genesis());
+        GenesisFile.write(
+                getGenesisFile(directory), adaptCluster(cluster, scenario).genesis());
         Files.deleteIfExists(getSecretsFile(directory));
         TextFiles.writeSecretText(
                 getSecretsFile(directory),
@@ -73,14 +76,35 @@ public final class PreparedCluster {
                                     genesis.members().size(),
                                     preparedGatewayCount));
         }
+        return adaptCluster(new DealtCluster(genesis, secrets.memberSecrets(), secrets.clientSeeds()), scenario);
+    }
+
+    /** The scenario's readers need no prepared keys, so one prepared cluster serves any number of them. */
+    public static byte[] deriveReaderSeed(Bytes dealtReaderSeed, int readerIndex) {
+        return Hashing.sha256()
+                .newHasher()
+                .putBytes(dealtReaderSeed.toByteArray())
+                .putInt(readerIndex)
+                .hash()
+                .asBytes();
+    }
+
+    /** The initial clients are the scenario's gateways, the dealt reader and the scenario's readers. */
+    private static DealtCluster adaptCluster(DealtCluster cluster, Scenario scenario) {
+        Genesis genesis = cluster.genesis();
         List<ClientIdentity> clients = new ArrayList<>();
         for (int memberIndex : scenario.computeGatewayMembers()) {
             Bytes publicKey = genesis.initialClients().get(clients.size()).publicKey();
             clients.add(new ClientIdentity(ClientRole.GATEWAY, memberIndex, publicKey));
         }
-        clients.add(genesis.initialClients().getLast());
-        List<Bytes> clientSeeds = new ArrayList<>(secrets.clientSeeds().subList(0, scenario.gatewayCount()));
-        clientSeeds.add(secrets.clientSeeds().getLast());
+        clients.add(genesis.initialClients().get(cluster.getGatewayCount()));
+        List<Integer> readerMembers = scenario.computeReaderMembers();
+        for (int index = 0; index < readerMembers.size(); index++) {
+            byte[] publicKey = Ed25519Keys.derivePublicKey(deriveReaderSeed(cluster.getReaderSeed(), index));
+            clients.add(new ClientIdentity(ClientRole.READER, readerMembers.get(index), Bytes.wrap(publicKey)));
+        }
+        List<Bytes> clientSeeds = new ArrayList<>(cluster.clientSeeds().subList(0, scenario.gatewayCount()));
+        clientSeeds.add(cluster.getReaderSeed());
         return new DealtCluster(
                 new Genesis(
                         genesis.timestampMillis(),
@@ -90,7 +114,7 @@ public final class PreparedCluster {
                         genesis.beaconPublicKey(),
                         genesis.checkpointPublicKey(),
                         clients),
-                secrets.memberSecrets(),
+                cluster.memberSecrets(),
                 clientSeeds);
     }
 

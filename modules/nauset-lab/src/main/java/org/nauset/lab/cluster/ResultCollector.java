@@ -20,7 +20,7 @@ final class ResultCollector {
     private final ValidatorSetup setup;
     private final DealtCluster cluster;
     private final @Nullable OrderRecord orderRecord;
-    private @Nullable OrderReader followingReader;
+    private @Nullable OrderReader reader;
 
     /** Create it before the load: with retention, the order must be read before it is deleted. */
     ResultCollector(ValidatorSupervisor supervisor, DealtCluster cluster, int recordStride) {
@@ -31,8 +31,18 @@ final class ResultCollector {
                 ? new OrderRecord(setup.outputDirectory(), setup.validatorIndex(), cluster.genesis(), recordStride)
                 : null;
         if (isHonest() && setup.scenario().validatorSettings().containsKey("retention_bytes")) {
-            followingReader = openReader();
-            followingReader.startFollowing();
+            getReader().startFollowing();
+        }
+    }
+
+    /** Reads the order so far, so that {@link #collectResults} has only later blocks to read. */
+    void prefetchOrder() {
+        if (isHonest() && supervisor.isRunning()) {
+            try {
+                getReader().readNewBlocks(STATUS_TIMEOUT);
+            } catch (ClientException e) {
+                reportFailure(e);
+            }
         }
     }
 
@@ -42,12 +52,12 @@ final class ResultCollector {
         }
         boolean isRunning = supervisor.isRunning();
         try (orderRecord;
-                OrderReader reader = followingReader == null ? openReader() : followingReader) {
+                OrderReader openReader = getReader()) {
             if (isRunning) {
-                reader.writeResults(resultsDirectory, STATUS_TIMEOUT);
+                openReader.writeResults(resultsDirectory, STATUS_TIMEOUT);
             }
         } catch (ClientException e) {
-            supervisor.addViolation("its order cannot be read: " + e.getMessage());
+            reportFailure(e);
         }
         supervisor.createReport(isRunning).write(resultsDirectory);
     }
@@ -56,11 +66,18 @@ final class ResultCollector {
         return setup.scenario().isHonest(setup.validatorIndex());
     }
 
-    private OrderReader openReader() {
-        String address = cluster.genesis().members().get(setup.validatorIndex()).clientAddress();
-        OrderReader reader = new OrderReader(cluster, setup.validatorIndex(), NetworkAddress.parse(address));
-        if (orderRecord != null) {
-            reader.setBlockObserver(orderRecord::writeBlock);
+    private void reportFailure(ClientException failure) {
+        supervisor.addViolation("its order cannot be read: " + failure.getMessage());
+    }
+
+    private OrderReader getReader() {
+        if (reader == null) {
+            String address =
+                    cluster.genesis().members().get(setup.validatorIndex()).clientAddress();
+            reader = new OrderReader(cluster, setup.validatorIndex(), NetworkAddress.parse(address));
+            if (orderRecord != null) {
+                reader.setBlockObserver(orderRecord::writeBlock);
+            }
         }
         return reader;
     }

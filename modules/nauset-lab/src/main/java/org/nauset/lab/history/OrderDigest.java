@@ -6,6 +6,7 @@ import java.util.List;
  * One validator's order as a reader received it.
  *
  * @param endPosition the position after the last entry that the validator claimed to have
+ * @param checkpointUnixMillis when the validator last certified a block, even an empty one; 0 if it was not active
  * @param segments the gap-free parts that were read, ascending
  * @param gatewayEntryCounts by gateway index, over all segments
  * @param gatewayHashes by gateway index, the sum of the {@link EntryHashes} over all segments
@@ -13,6 +14,7 @@ import java.util.List;
 public record OrderDigest(
         int validatorIndex,
         long endPosition,
+        long checkpointUnixMillis,
         List<Segment> segments,
         List<Long> gatewayEntryCounts,
         List<Long> gatewayHashes,

@@ -48,7 +48,7 @@ public final class OrderReader implements AutoCloseable {
     private final GatewayDirectory gateways;
     private final OrderRecorder recorder;
     private final AtomicBoolean isFollowing = new AtomicBoolean();
-    /** Completes with the position after the blocks that were read during the run. */
+    /** Completes with the position after the blocks that were read so far. */
     private CompletableFuture<Long> followedPosition = CompletableFuture.completedFuture(0L);
 
     private volatile Consumer<EntryBlock> blockObserver = _ -> {};
@@ -91,12 +91,28 @@ public final class OrderReader implements AutoCloseable {
      */
     public void writeResults(Path resultsDirectory, Duration timeout) {
         ValidatorStatus status = waitForHistory(timeout);
+        long checkpointUnixMillis = status.getPhase() == ValidatorStatus.Phase.ACTIVE
+                ? System.currentTimeMillis() - status.getMillisSinceCheckpoint()
+                : 0;
+        readNewBlocks(status);
+        String name = Integer.toString(validatorIndex);
+        OrderDigest.FILES.writeResult(
+                resultsDirectory, name, recorder.createDigest(status.getNextPosition(), checkpointUnixMillis));
+        writeUnreceiptedEntries(resultsDirectory, name, ShardHistory.FILES.readResults(resultsDirectory), status);
+    }
+
+    /** Like {@link #writeResults}, but writes nothing. It leaves no connection open. */
+    public void readNewBlocks(Duration timeout) {
+        readNewBlocks(waitForHistory(timeout));
+    }
+
+    private void readNewBlocks(ValidatorStatus status) {
         isFollowing.set(false);
         long firstPosition = Math.max(followedPosition.join(), status.getFirstRetainedPosition());
-        readInParallel(firstPosition, status.getNextPosition(), this::recordBlock);
-        String name = Integer.toString(validatorIndex);
-        OrderDigest.FILES.writeResult(resultsDirectory, name, recorder.createDigest(status.getNextPosition()));
-        writeUnreceiptedEntries(resultsDirectory, name, ShardHistory.FILES.readResults(resultsDirectory), status);
+        if (firstPosition < status.getNextPosition()) {
+            readInParallel(firstPosition, status.getNextPosition(), this::recordBlock);
+            followedPosition = CompletableFuture.completedFuture(status.getNextPosition());
+        }
     }
 
     /** Lists which unfinished instructions of shards are in the order. Reads nothing if there is none. */

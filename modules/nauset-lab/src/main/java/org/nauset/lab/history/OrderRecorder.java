@@ -71,7 +71,7 @@ public final class OrderRecorder {
     }
 
     /** @param claimedEndPosition the end of the order according to the validator's status */
-    public synchronized OrderDigest createDigest(long claimedEndPosition) {
+    public synchronized OrderDigest createDigest(long claimedEndPosition, long checkpointUnixMillis) {
         List<OrderDigest.Segment> segments = new ArrayList<>();
         long nextPosition = 0;
         for (Map.Entry<Long, BlockDigest> block : blocksByFirstPosition.entrySet()) {
@@ -88,6 +88,7 @@ public final class OrderRecorder {
         return new OrderDigest(
                 validatorIndex,
                 Math.max(claimedEndPosition, nextPosition),
+                checkpointUnixMillis,
                 segments,
                 copyToList(gatewayEntryCounts),
                 copyToList(gatewayHashes),

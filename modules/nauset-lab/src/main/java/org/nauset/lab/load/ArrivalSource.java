@@ -2,12 +2,10 @@ package org.nauset.lab.load;
 
 import org.jspecify.annotations.Nullable;
 
-/** The arrivals of a set of gateways in ascending time. */
-interface ArrivalSource extends AutoCloseable {
+/** Arrivals in ascending time. */
+@FunctionalInterface
+interface ArrivalSource {
     /** Returns null after the last arrival. */
     @Nullable
     Arrival readArrival();
-
-    @Override
-    default void close() {}
 }

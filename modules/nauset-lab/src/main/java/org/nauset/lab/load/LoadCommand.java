@@ -11,16 +11,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
-import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.lab.history.OrderReader;
@@ -82,33 +79,30 @@ public final class LoadCommand implements Callable<Integer> {
         RunOptions.checkIndex("--part", partIndex, partCount);
         RunOptions.checkIndex(
                 "--site", site == null ? 0 : site, scenario.network().countSites());
-        String name = (site == null ? "" : "site-" + site + "-") + "part-" + partIndex;
-        LoadPlan plan = new LoadPlan(scenario);
+        LoadPlan plan = new LoadPlan(scenario, site, partIndex, partCount);
+        String name = plan.getName();
         DealtCluster cluster = options.readCluster(scenario);
         List<NetworkAddress> addresses = options.readAddresses(cluster.genesis());
-        Map<Integer, NetworkAddress> addressesByIndex =
-                IntStream.range(0, addresses.size()).boxed().collect(Collectors.toMap(i -> i, addresses::get));
         int stride = recordOptions.getStride();
         try (GatewayRecord gatewayRecord = stride == 0
                         ? null
                         : new GatewayRecord(options.getResultsDirectory(), name, cluster.genesis(), stride);
-                ClientContext context =
-                        ClientContext.open(cluster.genesis(), addressesByIndex, List.of(), threadCount)) {
-            LoadShard shard = new LoadShard(
-                    name,
-                    scenario,
-                    plan,
-                    plan.selectGateways(site, partIndex, partCount),
-                    cluster,
-                    context,
-                    gatewayRecord);
-            ShardMeasurements measurements = shard.runLoad(connectAndAwaitStart(shard));
-            ShardHistory history = shard.createHistory();
-            ShardMeasurements.FILES.writeResult(options.getResultsDirectory(), name, measurements);
-            ShardHistory.FILES.writeResult(options.getResultsDirectory(), name, history);
+                ClientContexts contexts = new ClientContexts(
+                        cluster.genesis(),
+                        addresses,
+                        threadCount,
+                        plan.getGatewayIndexes(),
+                        scenario.clientSettings().gatewaysPerContext())) {
+            LoadShard shard = new LoadShard(scenario, plan, cluster, contexts, gatewayRecord);
+            ShardHistory history = shard.runLoad(connectAndAwaitStart(shard), options.getResultsDirectory());
             if (history.gateways().stream()
-                    .anyMatch(gateway -> !gateway.unfinished().isEmpty())) {
-                waitForFinalOrder(scenario, cluster, context).ifPresent(status -> {
+                    .allMatch(gateway -> gateway.unfinished().isEmpty())) {
+                return 0;
+            }
+            // The connections of this client keep every host running until the lookup has ended.
+            try (ClusterClient client =
+                    new ClusterClient(contexts.getRootContext(), OrderReader.createCredentials(cluster))) {
+                waitForFinalOrder(scenario, client).ifPresent(status -> {
                     int validatorIndex = status.getValidatorIndex();
                     try (OrderReader reader = new OrderReader(cluster, validatorIndex, addresses.get(validatorIndex))) {
                         reader.writeUnreceiptedEntries(options.getResultsDirectory(), name, List.of(history), status);
@@ -146,13 +140,13 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Waits until the longest order stops growing, because an entry after the lookup would be a violation. */
-    private static Optional<ValidatorStatus> waitForFinalOrder(
-            Scenario scenario, DealtCluster cluster, ClientContext context) throws InterruptedException {
-        Optional<ValidatorStatus> status = findLongestOrder(scenario, cluster, context);
+    private static Optional<ValidatorStatus> waitForFinalOrder(Scenario scenario, ClusterClient client)
+            throws InterruptedException {
+        Optional<ValidatorStatus> status = findLongestOrder(scenario, client);
         for (int i = 0; i < MAX_SETTLING_INTERVAL_COUNT; i++) {
             Optional<Long> previousEnd = status.map(ValidatorStatus::getNextPosition);
             Thread.sleep(SETTLING_INTERVAL);
-            status = findLongestOrder(scenario, cluster, context);
+            status = findLongestOrder(scenario, client);
             if (status.map(ValidatorStatus::getNextPosition).equals(previousEnd)) {
                 break;
             }
@@ -161,11 +155,9 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Returns the status of the reachable honest validator with the most entries. */
-    private static Optional<ValidatorStatus> findLongestOrder(
-            Scenario scenario, DealtCluster cluster, ClientContext context) {
+    private static Optional<ValidatorStatus> findLongestOrder(Scenario scenario, ClusterClient client) {
         List<ValidatorStatus> statuses = Collections.synchronizedList(new ArrayList<>());
-        try (ClusterClient client = new ClusterClient(context, OrderReader.createCredentials(cluster));
-                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             IntStream.range(0, scenario.validatorCount())
                     .filter(scenario::isHonest)
                     .forEach(validatorIndex -> executor.execute(() -> {
@@ -176,6 +168,8 @@ public final class LoadCommand implements Callable<Integer> {
                         }
                     }));
         }
+        // A validator serves few entry streams per member, so shards must not all choose the same one.
+        Collections.shuffle(statuses);
         return statuses.stream()
                 .filter(status -> status.getMissingBlockHeight() == 0)
                 .max(Comparator.comparingLong(ValidatorStatus::getNextPosition));

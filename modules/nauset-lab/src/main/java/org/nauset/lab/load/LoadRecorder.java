@@ -24,11 +24,11 @@ public final class LoadRecorder {
     private final long loadEndMicros;
     private final int warmupSecondCount;
     private final List<Outcomes> seconds = new ArrayList<>();
-    /** By the first second of a phase, then by member index. */
+    /** By the first second of a phase or of its settled part, then by member index. */
     private final NavigableMap<Integer, List<Outcomes>> phaseMembers = new TreeMap<>();
 
     private final Outcomes reconnects = new Outcomes();
-    private final Outcomes schedulingLag = new Outcomes();
+    private final NavigableMap<Long, Long> blockReceiptMillis = new TreeMap<>();
     private final BitSet receiptMillis = new BitSet();
     private long[] finalizedCounts = new long[0];
     private long lastActivityMicros;
@@ -40,9 +40,9 @@ public final class LoadRecorder {
         warmupMicros = toMicros(load.warmupSeconds());
         loadEndMicros = warmupMicros + toMicros(load.durationSeconds());
         warmupSecondCount = countWarmupSeconds(load);
-        for (Phase phase : Phase.computePhases(scenario)) {
+        for (int second : Phase.listBoundarySeconds(scenario)) {
             phaseMembers.put(
-                    phase.fromSecond(),
+                    second,
                     Stream.generate(Outcomes::new)
                             .limit(scenario.validatorCount())
                             .toList());
@@ -58,14 +58,12 @@ public final class LoadRecorder {
         return Math.round(seconds * MICROS_PER_SECOND);
     }
 
-    public synchronized void recordOffer(int memberIndex, long scheduledMicros, long nowMicros) {
+    public synchronized void recordOffer(int memberIndex, long scheduledMicros) {
         inFlightCount++;
         lastActivityMicros = Math.max(lastActivityMicros, scheduledMicros);
         getSecond(scheduledMicros).recordOffer();
         if (scheduledMicros >= warmupMicros) {
             getMember(memberIndex, scheduledMicros).recordOffer();
-            schedulingLag.recordOffer();
-            schedulingLag.recordLatency(nowMicros - scheduledMicros);
         }
     }
 
@@ -78,7 +76,9 @@ public final class LoadRecorder {
         }
     }
 
-    public synchronized void recordReceipt(int memberIndex, long scheduledMicros, long nowMicros) {
+    public synchronized void recordReceipt(
+            int memberIndex, long scheduledMicros, long nowMicros, long blockEndPosition) {
+        blockReceiptMillis.putIfAbsent(blockEndPosition, nowMicros / 1000);
         inFlightCount--;
         lastActivityMicros = Math.max(lastActivityMicros, nowMicros);
         getSecond(scheduledMicros).recordLatency(nowMicros - scheduledMicros);
@@ -128,6 +128,11 @@ public final class LoadRecorder {
         return inFlightCount;
     }
 
+    /** Returns the position after the highest block with a receipt. */
+    synchronized long getEndPosition() {
+        return blockReceiptMillis.isEmpty() ? 0 : blockReceiptMillis.lastKey();
+    }
+
     /** One line about the instructions that were scheduled in the second of timeMicros, for progress output. */
     public synchronized String describeSecond(long timeMicros) {
         Outcomes outcomes = getSecond(timeMicros);
@@ -142,7 +147,7 @@ public final class LoadRecorder {
 
     /** @param nowMicros the end of the drain */
     public synchronized ShardMeasurements createMeasurements(
-            String shardName, long startEpochMillis, long nowMicros, double cpuCores, long gcMillis) {
+            String shardName, long startEpochMillis, long nowMicros, ShardMeasurements.GeneratorHealth generator) {
         return new ShardMeasurements(
                 shardName,
                 startEpochMillis,
@@ -157,11 +162,7 @@ public final class LoadRecorder {
                 reconnects.encode(),
                 Bytes.wrap(receiptMillis.toByteArray()),
                 (int) ((inFlightCount > 0 ? nowMicros : lastActivityMicros) / 1000),
-                new ShardMeasurements.GeneratorHealth(
-                        Objects.requireNonNullElse(schedulingLag.computePercentileMillis(99), 0L),
-                        Objects.requireNonNullElse(schedulingLag.computePercentileMillis(100), 0L),
-                        cpuCores,
-                        Runtime.getRuntime().availableProcessors(),
-                        gcMillis));
+                new TreeMap<>(blockReceiptMillis),
+                generator);
     }
 }

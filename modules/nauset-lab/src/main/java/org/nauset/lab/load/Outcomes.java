@@ -3,6 +3,7 @@ package org.nauset.lab.load;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.IntCountsHistogram;
@@ -34,8 +35,10 @@ public final class Outcomes {
         latencyMillis.recordValue(Math.ceilDiv(Math.max(0, latencyMicros), 1000));
     }
 
-    public void addOutcomes(Outcomes other) {
-        addCounts(other.offeredCount, other.refusedCount, other.latencyMillis);
+    public static Outcomes sumOutcomes(Collection<Outcomes> parts) {
+        Outcomes sum = new Outcomes();
+        parts.forEach(part -> sum.addCounts(part.offeredCount, part.refusedCount, part.latencyMillis));
+        return sum;
     }
 
     public void addEncoded(Encoded encoded) {

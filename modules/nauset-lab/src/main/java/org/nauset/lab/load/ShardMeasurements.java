@@ -1,6 +1,7 @@
 package org.nauset.lab.load;
 
 import java.util.List;
+import java.util.Map;
 import org.nauset.lab.history.ResultFiles;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -15,6 +16,7 @@ import org.nauset.protocol.encoding.Bytes;
  * @param reconnects the time from each scheduled restart of a gateway to its connection
  * @param receiptMillis a {@link BitSet} of the milliseconds in which a receipt arrived
  * @param activeUntilMillis the end of the drain if an instruction is unfinished, otherwise the last send or receipt
+ * @param blockReceiptMillis by the position after a block, the arrival of its first receipt
  */
 public record ShardMeasurements(
         String shardName,
@@ -26,17 +28,27 @@ public record ShardMeasurements(
         Outcomes.Encoded reconnects,
         Bytes receiptMillis,
         int activeUntilMillis,
+        Map<Long, Long> blockReceiptMillis,
         GeneratorHealth generator) {
 
     public static final ResultFiles<ShardMeasurements> FILES = new ResultFiles<>("load", ShardMeasurements.class);
 
-    /** The instructions of the phase that starts {@code fromSecond} after the warm-up, by member index. */
+    /** The instructions of the part of a phase that starts {@code fromSecond} after the warm-up, by member index. */
     public record PhaseMembers(int fromSecond, List<Outcomes.Encoded> members) {}
 
     /**
      * Shows whether the generator itself was the bottleneck, after the warm-up.
      *
      * @param lagP99Ms of the time from an instruction's scheduled send to its submission to the client library
+     * @param libraryLagP99Ms of the lag that would remain if only the calls of the client library took time
      */
-    public record GeneratorHealth(long lagP99Ms, long lagMaxMs, double cpuCores, int availableCores, long gcMillis) {}
+    public record GeneratorHealth(
+            long lagP99Ms,
+            long lagMaxMs,
+            long libraryLagP99Ms,
+            long libraryLagMaxMs,
+            double cpuCores,
+            double hostCpuCores,
+            int availableCores,
+            long gcMillis) {}
 }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -18,22 +17,20 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.TextFiles;
 
 /** Streams a CSV file of {@code offset_us,gateway,payload_bytes} rows in ascending time. The header is optional. */
-final class TraceArrivals implements ArrivalSource {
+final class TraceArrivals implements ArrivalSource, AutoCloseable {
     private static final List<String> COLUMN_NAMES = List.of("offset_us", "gateway", "payload_bytes");
 
     private final Path file;
     private final int gatewayCount;
     private final int maxPayloadBytes;
-    private final IntPredicate gatewayFilter;
     private final CSVParser parser;
     private final Iterator<CSVRecord> rows;
     private long previousOffsetMicros;
 
-    TraceArrivals(Path file, int gatewayCount, int maxPayloadBytes, IntPredicate gatewayFilter) {
+    TraceArrivals(Path file, int gatewayCount, int maxPayloadBytes) {
         this.file = file;
         this.gatewayCount = gatewayCount;
         this.maxPayloadBytes = maxPayloadBytes;
-        this.gatewayFilter = gatewayFilter;
         try {
             BufferedReader reader = Files.newBufferedReader(file);
             parser = CSVFormat.DEFAULT.builder().setTrim(true).get().parse(reader);
@@ -43,23 +40,12 @@ final class TraceArrivals implements ArrivalSource {
         rows = parser.iterator();
     }
 
-    /** Validates the whole file and returns the number of arrivals of each gateway. */
-    static double[] countArrivals(Path file, int gatewayCount, int maxPayloadBytes) {
-        double[] arrivalCounts = new double[gatewayCount];
-        try (TraceArrivals trace = new TraceArrivals(file, gatewayCount, maxPayloadBytes, _ -> true)) {
-            for (Arrival arrival = trace.readArrival(); arrival != null; arrival = trace.readArrival()) {
-                arrivalCounts[arrival.gatewayIndex()]++;
-            }
-        }
-        return arrivalCounts;
-    }
-
     @Override
     public @Nullable Arrival readArrival() {
         try {
             while (rows.hasNext()) {
                 Arrival arrival = parseRow(rows.next());
-                if (arrival != null && gatewayFilter.test(arrival.gatewayIndex())) {
+                if (arrival != null) {
                     return arrival;
                 }
             }

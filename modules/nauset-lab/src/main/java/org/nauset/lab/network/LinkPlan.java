@@ -2,7 +2,6 @@ package org.nauset.lab.network;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
@@ -20,8 +19,6 @@ public record LinkPlan(Scenario scenario, int port) {
     private static final int MAX_DESCRIPTORS_PER_SHARD = 15_000;
     /** Per ordered pair: one listener, and half of two connections with two sockets each. */
     private static final int DESCRIPTORS_PER_PEER_ROUTE = 3;
-    /** Two sockets for each of up to three connections. */
-    private static final int DESCRIPTORS_PER_GATEWAY = 6;
     /** The validator index of a link's gateway end. */
     private static final int GATEWAY = -1;
 
@@ -75,16 +72,17 @@ public record LinkPlan(Scenario scenario, int port) {
 
     private List<Route> createClientRoutes(int shardIndex, List<GenesisMember> members) {
         List<Route> routes = new ArrayList<>();
-        for (int target = shardIndex; target < members.size(); target += getClientShardCount()) {
-            int targetIndex = target;
+        int siteCount = scenario.network().countSites();
+        int endIndex = Math.min(countClientRoutes(), (shardIndex + 1) * countClientRoutesPerShard());
+        for (int index = shardIndex * countClientRoutesPerShard(); index < endIndex; index++) {
+            int site = index % siteCount;
+            int target = index / siteCount;
             int targetSite = scenario.getValidatorSite(target);
-            IntStream.range(0, scenario.network().countSites())
-                    .forEach(site -> routes.add(new Route(
-                            getClientAddress(site, targetIndex).resolveAddress(),
-                            NetworkAddress.parse(members.get(targetIndex).clientAddress())
-                                    .resolveAddress(),
-                            createModel(GATEWAY, site, targetIndex, targetSite, null),
-                            createModel(targetIndex, targetSite, GATEWAY, site, null))));
+            routes.add(new Route(
+                    getClientAddress(site, target).resolveAddress(),
+                    NetworkAddress.parse(members.get(target).clientAddress()).resolveAddress(),
+                    createModel(GATEWAY, site, target, targetSite, null),
+                    createModel(target, targetSite, GATEWAY, site, null)));
         }
         return routes;
     }
@@ -124,8 +122,17 @@ public record LinkPlan(Scenario scenario, int port) {
     }
 
     private int getClientShardCount() {
-        return Math.min(
-                scenario.validatorCount(),
-                Math.ceilDiv(scenario.gatewayCount() * DESCRIPTORS_PER_GATEWAY, MAX_DESCRIPTORS_PER_SHARD));
+        return Math.ceilDiv(countClientRoutes(), countClientRoutesPerShard());
+    }
+
+    private int countClientRoutes() {
+        return scenario.validatorCount() * scenario.network().countSites();
+    }
+
+    /** Each connection has two sockets. */
+    private int countClientRoutesPerShard() {
+        long descriptorCount = 2L * scenario.gatewayCount() * scenario.estimateGatewayConnectionCount();
+        return Math.clamp(
+                (long) MAX_DESCRIPTORS_PER_SHARD * countClientRoutes() / descriptorCount, 1, countClientRoutes());
     }
 }

@@ -23,6 +23,9 @@ public record MetricsSample(
     /** A signing validator trails the quorum round by at most a round trip across the world. */
     private static final long MAX_SIGNING_LAG_ROUNDS = 5;
 
+    /** Not a metric of the validator: the sampler adds it. */
+    private static final String HOST_CPU_SERIES = "host_cpu_millis";
+
     private static final String PHASE_PREFIX = "nauset_phase{phase=\"";
     private static final String MUTED_PREFIX = "nauset_peer_muted{peer=\"";
 
@@ -38,7 +41,9 @@ public record MetricsSample(
         FETCH_REQUEST_COUNT("nauset_fetch_requests_total", 1),
         HEAP_AFTER_GC_BYTES("nauset_heap_after_gc_bytes", 1),
         CPU_MILLIS("nauset_process_cpu_seconds_total", 1000),
-        OPEN_FILE_COUNT("process_files_open_files", 1);
+        OPEN_FILE_COUNT("process_files_open_files", 1),
+        CLIENT_CONNECTION_COUNT("nauset_client_connections", 1),
+        HOST_CPU_MILLIS(HOST_CPU_SERIES, 1);
 
         private final String metricName;
         private final int scale;
@@ -54,8 +59,9 @@ public record MetricsSample(
     }
 
     /** Returns null if the Prometheus text lacks a metric, as it does while the validator opens its store. */
-    static @Nullable MetricsSample parseMetrics(long unixMillis, long startUnixMillis, String text) {
-        Map<String, Double> valuesBySeries = new HashMap<>();
+    static @Nullable MetricsSample parseMetrics(
+            long unixMillis, long startUnixMillis, long hostCpuMillis, String text) {
+        Map<String, Double> valuesBySeries = new HashMap<>(Map.of(HOST_CPU_SERIES, (double) hostCpuMillis));
         text.lines().filter(line -> !line.isEmpty() && !line.startsWith("#")).forEach(line -> {
             int separatorIndex = line.lastIndexOf(' ');
             valuesBySeries.put(line.substring(0, separatorIndex), Double.valueOf(line.substring(separatorIndex + 1)));

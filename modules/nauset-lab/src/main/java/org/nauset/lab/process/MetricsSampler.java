@@ -65,8 +65,8 @@ final class MetricsSampler {
         if (process == null || text == null || isStopped || !process.equals(currentProcess.get())) {
             return false;
         }
-        MetricsSample sample =
-                MetricsSample.parseMetrics(System.currentTimeMillis(), process.getStartUnixMillis(), text);
+        MetricsSample sample = MetricsSample.parseMetrics(
+                System.currentTimeMillis(), process.getStartUnixMillis(), HostCpu.readBusyMillis(), text);
         if (sample == null) {
             return false;
         }

@@ -66,7 +66,7 @@ final class ValidatorHistory {
                         .mapToLong(sample -> sample.getValue(Column.HEAP_AFTER_GC_BYTES))
                         .max()
                         .orElse(0),
-                computeCpuCores(samplesByProcess, clock, setup.scenario().load().durationSeconds()),
+                computeCpuIntervals(samplesByProcess, clock),
                 samples.stream()
                         .flatMap(sample -> sample.mutedValidators().stream())
                         .distinct()
@@ -76,24 +76,22 @@ final class ValidatorHistory {
                 List.copyOf(violations));
     }
 
-    /** Averages over the part of the measured load during which a process was sampled. */
-    private static double computeCpuCores(
-            List<List<MetricsSample>> samplesByProcess, FaultClock clock, double durationSeconds) {
-        long cpuMillis = 0;
-        long elapsedMillis = 0;
+    private static List<ValidatorReport.CpuInterval> computeCpuIntervals(
+            List<List<MetricsSample>> samplesByProcess, FaultClock clock) {
+        List<ValidatorReport.CpuInterval> intervals = new ArrayList<>();
         for (List<MetricsSample> processSamples : samplesByProcess) {
-            List<MetricsSample> measuredSamples = processSamples.stream()
-                    .filter(sample -> clock.toFaultTimeSeconds(sample.unixMillis()) >= 0
-                            && clock.toFaultTimeSeconds(sample.unixMillis()) <= durationSeconds)
-                    .toList();
-            if (!measuredSamples.isEmpty()) {
-                MetricsSample first = measuredSamples.getFirst();
-                MetricsSample last = measuredSamples.getLast();
-                cpuMillis += last.getValue(Column.CPU_MILLIS) - first.getValue(Column.CPU_MILLIS);
-                elapsedMillis += last.unixMillis() - first.unixMillis();
+            // The first sample records the start of the process, and has no values.
+            for (int i = 2; i < processSamples.size(); i++) {
+                MetricsSample first = processSamples.get(i - 1);
+                MetricsSample last = processSamples.get(i);
+                intervals.add(new ValidatorReport.CpuInterval(
+                        clock.toFaultTimeSeconds((first.unixMillis() + last.unixMillis()) / 2),
+                        last.unixMillis() - first.unixMillis(),
+                        last.getValue(Column.CPU_MILLIS) - first.getValue(Column.CPU_MILLIS),
+                        last.getValue(Column.HOST_CPU_MILLIS) - first.getValue(Column.HOST_CPU_MILLIS)));
             }
         }
-        return elapsedMillis == 0 ? 0 : (double) cpuMillis / elapsedMillis;
+        return intervals;
     }
 
     /** A restart that another crash cuts short before it has caught up has no result of its own. */
@@ -102,13 +100,14 @@ final class ValidatorHistory {
         List<ValidatorReport.Restart> restarts = new ArrayList<>();
         for (int i = 0; i < samplesByProcess.size(); i++) {
             List<MetricsSample> processSamples = samplesByProcess.get(i);
-            boolean isRestart =
-                    i > 0 || clock.toFaultTimeSeconds(processSamples.getFirst().startUnixMillis()) >= 0;
+            double startSeconds =
+                    clock.toFaultTimeSeconds(processSamples.getFirst().startUnixMillis());
+            boolean isRestart = i > 0 || startSeconds >= 0;
             Double catchUpSeconds =
                     findSecondsUntil(processSamples, sample -> sample.isSigning() && sample.hasWholeHistory());
             if (isRestart && (catchUpSeconds != null || i == samplesByProcess.size() - 1)) {
                 restarts.add(new ValidatorReport.Restart(
-                        findSecondsUntil(processSamples, MetricsSample::isSigning), catchUpSeconds));
+                        startSeconds, findSecondsUntil(processSamples, MetricsSample::isSigning), catchUpSeconds));
             }
         }
         return restarts;

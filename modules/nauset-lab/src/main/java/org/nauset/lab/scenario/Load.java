@@ -10,12 +10,15 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * The offered load.
  *
  * @param rate instructions per second over all gateways; unused with a trace
+ * @param capacity the instructions per second that the cluster sustains, from which the summary derives a member's
+ *     share; 0 if unknown
  * @param drainSeconds the longest wait for outstanding receipts after the load
  * @param traceFile an absolute path, or empty for Poisson arrivals
  * @param gatewayCounts the length of each member's contiguous gateway range, or empty for gateway g at member g mod n
  */
 public record Load(
         double rate,
+        double capacity,
         double warmupSeconds,
         double durationSeconds,
         double drainSeconds,
@@ -31,6 +34,7 @@ public record Load(
 
     public Load {
         checkRange("rate", rate, traceFile.isEmpty() ? 0.001 : 0, MAX_RATE);
+        checkRange("capacity", capacity, 0, MAX_RATE);
         checkRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
         checkRange("duration_seconds", durationSeconds, 0.001, MAX_SECONDS);
         checkRange("drain_seconds", drainSeconds, 0, MAX_SECONDS);

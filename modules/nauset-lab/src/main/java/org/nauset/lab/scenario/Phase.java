@@ -7,6 +7,22 @@ import java.util.stream.Stream;
 
 /** An interval of the load, in seconds after the warm-up, in which no fault or burst starts or ends. */
 public record Phase(int fromSecond, int untilSecond, List<String> activeActions) {
+    /** Failover and resends end within this time after a fault starts or ends; it equals one latency window. */
+    private static final int SETTLING_SECONDS = 10;
+
+    /** Returns the start of the part after the onset, or untilSecond if there is none. */
+    public int getSettledSecond() {
+        return Math.min(untilSecond, fromSecond + SETTLING_SECONDS);
+    }
+
+    /** Returns the starts of the phases and of their settled parts, and the end of the last if it has no such part. */
+    public static List<Integer> listBoundarySeconds(Scenario scenario) {
+        return computePhases(scenario).stream()
+                .flatMap(phase -> Stream.of(phase.fromSecond, phase.getSettledSecond()))
+                .distinct()
+                .toList();
+    }
+
     /** Divides the whole measured load. Rounds the times of faults and bursts outward to whole seconds. */
     public static List<Phase> computePhases(Scenario scenario) {
         int loadEndSecond = (int) Math.ceil(scenario.load().durationSeconds());

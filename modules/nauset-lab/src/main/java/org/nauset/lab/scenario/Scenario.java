@@ -6,10 +6,12 @@ import static org.nauset.lab.scenario.RangeChecks.checkRange;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
@@ -17,22 +19,36 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * i. The <i>time origin</i> of a run is the start of warm-up; <i>fault time</i> counts from the end of warm-up.
  *
  * @param validatorSettings additional keys of every validator.toml
- * @param clientSettings max_in_flight_instructions of every gateway
+ * @param readerCount how many readers follow the order from the start of the warm-up
  */
 public record Scenario(
         long seed,
         int validatorCount,
         int gatewayCount,
+        int readerCount,
+        List<Reader> lateReaders,
         Network network,
         Load load,
         List<Fault> faults,
         ProtocolParameters parameters,
         Map<String, Object> validatorSettings,
-        Map<String, Object> clientSettings) {
+        ClientSettings clientSettings) {
 
     static final int MAX_GATEWAY_COUNT = 400_000;
 
+    /** Each reader has its own threads and verifies the whole order. */
+    private static final int MAX_READER_COUNT = 200;
+    /** A gateway keeps about eight connections, and opens a replacement before it closes one. */
+    private static final int CONNECTIONS_PER_GATEWAY = 10;
+
     public Scenario {
+        checkRange("reader_count", readerCount, 0, MAX_READER_COUNT - lateReaders.size());
+        for (Reader reader : lateReaders) {
+            checkRange("at_seconds", reader.atSeconds(), 0, load.durationSeconds());
+            checkRange("site", reader.site(), 0, network.countSites() - 1);
+            checkIndexes("validators", reader.validators(), validatorCount);
+        }
+        lateReaders = List.copyOf(lateReaders);
         checkRange("gateway_count", gatewayCount, 1, MAX_GATEWAY_COUNT);
         checkRange("payload_bytes", load.payloadBytes(), 0, parameters.maxPayloadBytes());
         if (!network.validatorSites().isEmpty()) {
@@ -54,6 +70,7 @@ public record Scenario(
         for (Burst burst : load.bursts()) {
             checkRange("payload_bytes", burst.payloadBytes(), 0, parameters.maxPayloadBytes());
             checkIndexes("gateways", burst.gateways(), gatewayCount);
+            checkIndexes("members", burst.members(), validatorCount);
         }
         faults = List.copyOf(faults);
     }
@@ -76,6 +93,34 @@ public record Scenario(
             gatewayMembers.addAll(Collections.nCopies(load.gatewayCounts().get(memberIndex), memberIndex));
         }
         return Collections.unmodifiableList(gatewayMembers);
+    }
+
+    /** Returns the readers by index: one site after another for {@code readerCount}, then the late ones. */
+    public List<Reader> listReaders() {
+        return Stream.concat(
+                        IntStream.range(0, readerCount)
+                                .mapToObj(index ->
+                                        new Reader(-load.warmupSeconds(), index % network.countSites(), List.of())),
+                        lateReaders.stream())
+                .toList();
+    }
+
+    /** Returns the member index of each reader: the member at its site, if there is one, with the fewest readers. */
+    public List<Integer> computeReaderMembers() {
+        List<Integer> members = new ArrayList<>();
+        for (Reader reader : listReaders()) {
+            members.add(IntStream.range(0, validatorCount)
+                    .boxed()
+                    .min(Comparator.comparing((Integer member) -> getValidatorSite(member) != reader.site())
+                            .thenComparingInt(member -> Collections.frequency(members, member)))
+                    .orElseThrow());
+        }
+        return members;
+    }
+
+    /** Returns the connections per gateway by which a run on one machine sizes its processes. */
+    public int estimateGatewayConnectionCount() {
+        return Math.min(validatorCount + 1, CONNECTIONS_PER_GATEWAY);
     }
 
     /** Returns the faults that list {@code validatorIndex}, except gateway_restart. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.JsonDocuments;
@@ -19,14 +20,20 @@ public final class ScenarioFile {
     private static final int MAX_FILE_SIZE_BYTES = 16 << 20;
 
     private static final String SCENARIO_DEFAULTS = """
-            {"seed": 1, "network": {}, "faults": [], "parameters": {}, "validator_settings": {}, "client_settings": {}}
+            {"seed": 1, "network": {}, "faults": [], "parameters": {}, "validator_settings": {}, "client_settings": {},
+             "reader_count": 0, "late_readers": []}
+            """;
+    private static final ClientSettings CLIENT_DEFAULTS =
+            new ClientSettings(GatewaySettings.DEFAULTS.maxInFlightInstructions(), 1);
+    private static final String BURST_DEFAULTS = """
+            {"gateways": [], "members": [], "file_instructions": 1}
             """;
     private static final String NETWORK_DEFAULTS = """
             {"validator_sites": [], "jitter_ms": 0, "loss_percent": 0, "bandwidth_mbit": 0}
             """;
     private static final String LOAD_DEFAULTS = """
             {"rate": 0, "warmup_seconds": 0, "drain_seconds": 60, "zipf_exponent": 1.0, "payload_bytes": 300,
-             "max_envelope_instructions": 1, "trace_file": "", "gateway_counts": [], "bursts": []}
+             "max_envelope_instructions": 1, "trace_file": "", "gateway_counts": [], "bursts": [], "capacity": 0}
             """;
     private static final String FAULT_DEFAULTS = """
             {"at_seconds": 0, "until_seconds": %s, "validators": [], "peers": [], "gateways": [],
@@ -75,6 +82,8 @@ public final class ScenarioFile {
             }
         }
         root.path("faults").forEach(fault -> addDefaults(fault, FAULT_DEFAULTS));
+        root.path("late_readers").forEach(reader -> addDefaults(reader, "{\"validators\": []}"));
+        addDefaults(root.path("client_settings"), JsonDocuments.formatDocument(CLIENT_DEFAULTS, false));
         if (root.path("validator_count").isInt()) {
             ProtocolParameters parameters = ProtocolParameters.createDefaults(
                     root.path("validator_count").asInt());
@@ -87,7 +96,7 @@ public final class ScenarioFile {
 
     private static void addBurstDefaults(JsonNode burst, ObjectNode load) {
         if (burst instanceof ObjectNode object) {
-            addDefaults(object, "{\"gateways\": []}");
+            addDefaults(object, BURST_DEFAULTS);
             object.putIfAbsent("payload_bytes", load.get("payload_bytes"));
             object.putIfAbsent("min_payload_bytes", object.get("payload_bytes"));
         }

@@ -19,6 +19,7 @@ import org.nauset.lab.history.GatewayDirectory;
 import org.nauset.lab.history.GatewayRecorder;
 import org.nauset.lab.history.OrderDigest;
 import org.nauset.lab.history.OrderRecorder;
+import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.ShardHistory;
 import org.nauset.lab.history.UnreceiptedRecorder;
 import org.nauset.lab.history.ViolationLog;
@@ -128,11 +129,11 @@ class HistoryCheckerTest {
         List<OrderDigest> orders = history.orders();
         List<ValidatorReport> reports = history.reports();
         assertThat(List.of(
-                        new RunHistory(List.of(), orders, List.of(), reports),
-                        new RunHistory(repeatedShards, orders, List.of(), reports),
-                        new RunHistory(shards, orders.subList(0, 1), List.of(), reports),
-                        new RunHistory(shards, List.of(), List.of(), reports),
-                        new RunHistory(shards, orders, List.of(), reports.subList(0, 1)),
+                        new RunHistory(List.of(), List.of(), orders, List.of(), reports),
+                        new RunHistory(repeatedShards, List.of(), orders, List.of(), reports),
+                        new RunHistory(shards, List.of(), orders.subList(0, 1), List.of(), reports),
+                        new RunHistory(shards, List.of(), List.of(), List.of(), reports),
+                        new RunHistory(shards, List.of(), orders, List.of(), reports.subList(0, 1)),
                         createHistory(List.of(), List.of(readOrder(0, List.of()), readOrder(1, List.of())))))
                 .allSatisfy(
                         defective -> assertThat(checkHistory(defective, false)).isNotEmpty());
@@ -142,7 +143,7 @@ class HistoryCheckerTest {
     void acceptsMissingBlocksOnlyWithRetentionAndOneCompleteOrder() {
         OrderRecorder recorder = new OrderRecorder(1, GATEWAYS);
         recorder.recordBlock(createEntries(SENT).subList(50, 60));
-        OrderDigest suffix = recorder.createDigest(ENTRY_COUNT);
+        OrderDigest suffix = recorder.createDigest(ENTRY_COUNT, 0);
         RunHistory history = createHistory(SENT, List.of(readOrder(0, SENT), suffix));
         assertThat(checkHistory(history, true)).isEmpty();
         assertThat(checkHistory(history, false)).singleElement().asString().contains("entryCount=10");
@@ -156,8 +157,38 @@ class HistoryCheckerTest {
     void rejectsMutedHonestValidator() {
         RunHistory history = createHistory(SENT, List.of(readOrder(0, SENT), readOrder(1, SENT)));
         List<ValidatorReport> reports = List.of(createReport(0, List.of(1, 3)), createReport(1, List.of(3)));
-        assertThat(checkHistory(new RunHistory(history.shards(), history.orders(), List.of(), reports), false))
+        assertThat(checkHistory(
+                        new RunHistory(history.shards(), List.of(), history.orders(), List.of(), reports), false))
                 .containsExactly("validator=0 muted honest validator=1");
+    }
+
+    @Test
+    void reportsReceiptBeyondEveryOrderAsLostOnlyWithFinalQuorum() {
+        List<Instruction> order = SENT.subList(0, ENTRY_COUNT - 1);
+        RunHistory history = createHistory(SENT, List.of(readOrder(0, order), readOrder(1, order)));
+        ViolationLog violations = new ViolationLog();
+
+        int uncheckedCount =
+                new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), false).checkHistory(history, false, violations);
+
+        assertThat(uncheckedCount).isEqualTo(1);
+        assertThat(violations.getViolations().count()).isZero();
+        assertThat(checkHistory(history, false)).singleElement().asString().contains("a final entry is lost");
+    }
+
+    @Test
+    void rejectsReaderThatReceivedAnotherOrder() {
+        RunHistory history = createHistory(SENT, List.of(readOrder(0, SENT), readOrder(1, SENT)));
+        List<ReaderHistory> readers = Stream.of(
+                        readOrder(0, SENT.subList(0, 30)),
+                        readOrder(1, editOrder(order -> Collections.swap(order, 21, 22))))
+                .map(order -> new ReaderHistory(
+                        order.validatorIndex(), 0, order.segments().getFirst(), List.of(), order.violations()))
+                .toList();
+        assertThat(checkHistory(
+                        new RunHistory(history.shards(), readers, history.orders(), List.of(), history.reports()),
+                        false))
+                .containsExactly("reader=1 and validator=0 conflict in the block at position=20");
     }
 
     private static List<Instruction> editOrder(Consumer<List<Instruction>> edit) {
@@ -187,7 +218,7 @@ class HistoryCheckerTest {
     private static OrderDigest readOrder(int validatorIndex, List<Instruction> order) {
         OrderRecorder recorder = new OrderRecorder(validatorIndex, GATEWAYS);
         Lists.partition(createEntries(order), BLOCK_ENTRY_COUNT).reversed().forEach(recorder::recordBlock);
-        return recorder.createDigest(order.size());
+        return recorder.createDigest(order.size(), 0);
     }
 
     /** The gateways send SENT and receive a receipt for each element of receipted. */
@@ -204,11 +235,15 @@ class HistoryCheckerTest {
         ShardHistory shard = new ShardHistory(
                 "all", recorders.stream().map(GatewayRecorder::createHistory).toList(), violations.getViolations());
         return new RunHistory(
-                List.of(shard), orders, List.of(), List.of(createReport(0, List.of()), createReport(1, List.of())));
+                List.of(shard),
+                List.of(),
+                orders,
+                List.of(),
+                List.of(createReport(0, List.of()), createReport(1, List.of())));
     }
 
     private static ValidatorReport createReport(int validatorIndex, List<Integer> mutedValidators) {
-        return new ValidatorReport(validatorIndex, true, 1, 1, mutedValidators, List.of(), List.of());
+        return new ValidatorReport(validatorIndex, true, 1, List.of(), mutedValidators, List.of(), List.of());
     }
 
     private static List<String> checkRun(List<Instruction> receipted, List<OrderDigest> orders) {
@@ -221,13 +256,18 @@ class HistoryCheckerTest {
         UnreceiptedRecorder recorder = new UnreceiptedRecorder(GATEWAYS, history.shards());
         recorder.recordBlock(createEntries(order).subList((int) recorder.getFirstPosition(), order.size()));
         return checkHistory(
-                new RunHistory(history.shards(), history.orders(), List.of(recorder.createResult()), history.reports()),
+                new RunHistory(
+                        history.shards(),
+                        List.of(),
+                        history.orders(),
+                        List.of(recorder.createResult()),
+                        history.reports()),
                 false);
     }
 
     private static List<String> checkHistory(RunHistory history, boolean hasRetention) {
         ViolationLog violations = new ViolationLog();
-        new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), hasRetention).checkHistory(history, violations);
+        new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), hasRetention).checkHistory(history, true, violations);
         return violations.getViolations().descriptions();
     }
 }

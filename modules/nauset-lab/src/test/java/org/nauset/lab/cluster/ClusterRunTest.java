@@ -147,7 +147,7 @@ class ClusterRunTest {
 
     private Path writeScenario(String network, String faults) throws IOException {
         return Files.writeString(directory.resolve("scenario.json"), """
-                {"validator_count": 4, "gateway_count": 8, "network": %s,
+                {"validator_count": 4, "gateway_count": 8, "reader_count": 1, "network": %s,
                  "load": {"rate": 50, "warmup_seconds": 1, "duration_seconds": 6}, "faults": [%s]}
                 """.formatted(network, faults));
     }
@@ -162,6 +162,8 @@ class ClusterRunTest {
 
     private static void assertEverythingFinalized(JsonNode summary) {
         assertThat(summary.path("violation_count").intValue()).isZero();
+        assertThat(summary.path("ended_without_quorum").asBoolean(true)).isFalse();
+        assertThat(summary.path("reader_lag_ms")).hasSize(1);
         assertThat(summary.path("finalized_count").asLong())
                 .as(summary.toString())
                 .isPositive()

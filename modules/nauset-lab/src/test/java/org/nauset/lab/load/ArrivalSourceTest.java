@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
@@ -23,7 +24,7 @@ import org.nauset.lab.scenario.ScenarioFile;
 class ArrivalSourceTest {
     private static final List<Integer> GATEWAYS =
             IntStream.range(0, 100).boxed().toList();
-    private static final double[] RATES = PoissonArrivals.computeZipfRates(10_000, GATEWAYS.size(), 1.0);
+    private static final double[] RATES = PoissonTraffic.computeZipfRates(10_000, GATEWAYS.size(), 1.0);
 
     @TempDir
     Path directory;
@@ -100,10 +101,9 @@ class ArrivalSourceTest {
         for (String text :
                 List.of("5,0,10\n7,1,20\n", "\uFEFFoffset_us,gateway,payload_bytes\r\n5,0,10\r\n\r\n7, 1, 20")) {
             Path file = Files.writeString(directory.resolve("trace.csv"), text);
-            try (TraceArrivals trace = new TraceArrivals(file, 2, 100, gatewayIndex -> gatewayIndex == 1)) {
-                assertThat(trace.readArrival()).isEqualTo(new Arrival(7, 1, 20));
-                assertThat(trace.readArrival()).isNull();
-            }
+            ArrivalSource trace = readTrace(file).openSources(1).getFirst();
+            assertThat(trace.readArrival()).isEqualTo(new Arrival(7, 1, 20));
+            assertThat(trace.readArrival()).isNull();
         }
     }
 
@@ -116,8 +116,29 @@ class ArrivalSourceTest {
                 "6,0", "line 2: fieldCount=2");
         for (Map.Entry<String, String> row : messagesByRow.entrySet()) {
             Path file = Files.writeString(directory.resolve("trace.csv"), "5,0,10\n" + row.getKey() + "\n");
-            assertThatThrownBy(() -> TraceArrivals.countArrivals(file, 2, 100)).hasMessageContaining(row.getValue());
+            assertThatThrownBy(() -> readTrace(file)).hasMessageContaining(row.getValue());
         }
+    }
+
+    @Test
+    void submitsEachFileOfAMembersBurstAtOneInstant() {
+        Map<Arrival, Long> files = generateArrivals("""
+                [{"at_seconds": 0, "until_seconds": 8, "rate": 10000, "members": [3], "file_instructions": 100,
+                  "payload_bytes": 7}]""", GATEWAYS).stream()
+                .filter(arrival -> arrival.payloadBytes() == 7)
+                .collect(Collectors.groupingBy(arrival -> arrival, Collectors.counting()));
+        assertThat(files.size()).isCloseTo(800, withinPercentage(10));
+        assertThat(files.values()).containsOnly(100L);
+        assertThat(files.keySet()).allMatch(arrival -> arrival.gatewayIndex() % 4 == 3);
+    }
+
+    /** Deletes the file, because no sender may read it. */
+    private Traffic readTrace(Path file) throws IOException {
+        Traffic traffic = new TraceTraffic(ScenarioFile.parse("""
+                {"validator_count": 4, "gateway_count": 2, "load": {"trace_file": "trace.csv", "duration_seconds": 1}}
+                """, directory), List.of(1));
+        Files.delete(file);
+        return traffic;
     }
 
     /** Returns the arrivals of the first 10 s. */
@@ -130,7 +151,10 @@ class ArrivalSourceTest {
                 {"validator_count": 4, "gateway_count": 100,
                  "load": {"rate": 10000, "warmup_seconds": 2, "duration_seconds": 8, "bursts": %s}}
                 """.formatted(burstsJson), Path.of(""));
-        return Stream.generate(new LoadPlan(scenario).openArrivals(gatewayIndexes)::readArrival)
+        Traffic traffic = new PoissonTraffic(scenario);
+        return Stream.generate(new MergedArrivals(gatewayIndexes.stream()
+                        .flatMap(index -> traffic.openSources(index).stream())
+                        .toList())::readArrival)
                 .takeWhile(arrival -> arrival.offsetMicros() < 10_000_000)
                 .toList();
     }

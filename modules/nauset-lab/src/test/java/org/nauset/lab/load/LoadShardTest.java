@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +19,6 @@ import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.TestClusterOptions;
 import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
-import org.nauset.client.ClientContext;
 import org.nauset.lab.check.MergeCommand;
 import org.nauset.lab.check.ValidatorReport;
 import org.nauset.lab.history.GatewayHistory;
@@ -102,17 +100,15 @@ class LoadShardTest {
     private JsonNode runScenario(String json, int expectedExitCode) throws Exception {
         Scenario scenario = ScenarioFile.parse(json, directory);
         Path resultsDirectory = directory.resolve("results");
-        LoadPlan plan = new LoadPlan(scenario);
+        LoadPlan plan = new LoadPlan(scenario, null, 0, 1);
         long receiptCount;
-        try (ClientContext context = ClientContext.open(cluster.genesis(), Map.of(), List.of(), 2)) {
-            LoadShard shard =
-                    new LoadShard("all", scenario, plan, plan.selectGateways(null, 0, 1), cluster, context, null);
+        try (ClientContexts contexts =
+                new ClientContexts(cluster.genesis(), List.of(), 2, plan.getGatewayIndexes(), 1)) {
+            LoadShard shard = new LoadShard(scenario, plan, cluster, contexts, null);
             assertThat(shard.connectGateways(Instant.now().plus(TIMEOUT))).isZero();
             waitUntil(() -> validators.stream()
                     .allMatch(validator -> validator.getStatus().core().certifiedHeight() > 0));
-            ShardMeasurements.FILES.writeResult(resultsDirectory, "all", shard.runLoad(System.currentTimeMillis()));
-            ShardHistory history = shard.createHistory();
-            ShardHistory.FILES.writeResult(resultsDirectory, "all", history);
+            ShardHistory history = shard.runLoad(System.currentTimeMillis(), resultsDirectory);
             receiptCount = history.gateways().stream()
                     .mapToLong(GatewayHistory::receiptCount)
                     .sum();
@@ -122,7 +118,7 @@ class LoadShardTest {
                 .allMatch(validator -> validator.getStatus().core().nextPosition() >= minEndPosition));
         for (int i = 0; i < VALIDATOR_COUNT; i++) {
             readers.get(i).writeResults(resultsDirectory, TIMEOUT);
-            new ValidatorReport(i, true, 0, 0, List.of(), List.of(), List.of()).write(resultsDirectory);
+            new ValidatorReport(i, true, 0, List.of(), List.of(), List.of(), List.of()).write(resultsDirectory);
         }
         assertThat(MergeCommand.mergeResults(scenario, resultsDirectory)).isEqualTo(expectedExitCode);
         return JsonDocuments.parseDocument(Files.readString(resultsDirectory.resolve("summary.json")), JsonNode.class);

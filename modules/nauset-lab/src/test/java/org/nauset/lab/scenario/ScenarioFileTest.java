@@ -36,9 +36,11 @@ class ScenarioFileTest {
                 .isEqualTo(ProtocolParameters.createDefaults(scenario.validatorCount())
                         .snapshotInterval());
         assertThat(scenario.faults().get(1).hasEnd()).isFalse();
+        assertThat(scenario.clientSettings().gatewaysPerContext()).isEqualTo(1);
         assertThat(scenario.isHonest(0)).isTrue();
         assertThat(scenario.isHonest(1)).isFalse();
-        assertThat(scenario.load().bursts()).containsExactly(new Burst(2, 3, 9, 32_768, 32_768, List.of()));
+        assertThat(scenario.load().bursts())
+                .containsExactly(new Burst(2, 3, 9, 32_768, 32_768, List.of(), List.of(), 1));
         assertThat(Phase.computePhases(scenario)).extracting(Phase::fromSecond).containsExactly(0, 1, 2, 3, 10, 25);
     }
 

@@ -1,0 +1,17 @@
+package org.nauset.lab.scenario;
+
+import static org.nauset.lab.scenario.RangeChecks.checkRange;
+
+import org.nauset.client.ClientConfig;
+
+/**
+ * The settings of every gateway.
+ *
+ * @param gatewaysPerContext how many gateways of a shard pool their knowledge about validators, as in one process
+ */
+public record ClientSettings(int maxInFlightInstructions, int gatewaysPerContext) {
+    public ClientSettings {
+        checkRange("max_in_flight_instructions", maxInFlightInstructions, 1, ClientConfig.MAX_IN_FLIGHT_INSTRUCTIONS);
+        checkRange("gateways_per_context", gatewaysPerContext, 1, Scenario.MAX_GATEWAY_COUNT);
+    }
+}

@@ -228,8 +228,10 @@ public final class ConsensusCore {
         if (canCreateUnit()) {
             deadlineMillis = Math.min(deadlineMillis, creator.createUnitIfDue());
         }
-        if (synchronizer.isFollowingUnits()) {
+        if (synchronizer.shouldFetchUnits()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
+        }
+        if (synchronizer.shouldDecide()) {
             decideBatches();
         }
         if (chain.executeBatch()) {

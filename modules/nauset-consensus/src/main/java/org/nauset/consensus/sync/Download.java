@@ -17,6 +17,8 @@ abstract class Download {
     long timeoutMillis;
     /** The bulk bytes received from the peer before the request. */
     long initialReceivedBytes;
+    /** When the reply was first seen arriving, or Long.MAX_VALUE. */
+    long arrivalMillis;
 
     Download(int peer) {
         this.peer = peer;

@@ -18,6 +18,7 @@ public final class PeerHeights {
     private final CoreContext context;
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private long clusterHeight;
+    private long quorumHeight;
     private long highestHeight;
     private long confirmedHeight;
     private long replicatedHeight;
@@ -38,6 +39,7 @@ public final class PeerHeights {
         long[] heights = sortClaims(PeerStatus::certifiedHeight);
         highestHeight = getHeightByRank(heights, 1);
         clusterHeight = getHeightByRank(heights, genesis.getFaultBound() + 1);
+        quorumHeight = getHeightByRank(heights, genesis.getQuorumSize());
         long[] snapshotHeights = sortClaims(PeerStatus::snapshotHeight);
         confirmedHeight = getHeightByRank(snapshotHeights, genesis.getFaultBound() + 1);
         replicatedHeight = getHeightByRank(snapshotHeights, genesis.getQuorumSize() - 1);
@@ -62,6 +64,11 @@ public final class PeerHeights {
     /** The (f + 1)-th highest claim, which a live honest peer has reached. */
     public long getClusterHeight() {
         return clusterHeight;
+    }
+
+    /** The q-th highest claim. A status follows its sender's earlier units, so q creators' units have arrived up to it. */
+    long getQuorumHeight() {
+        return quorumHeight;
     }
 
     long getHighestHeight() {

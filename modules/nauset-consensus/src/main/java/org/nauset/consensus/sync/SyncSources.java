@@ -28,6 +28,11 @@ final class SyncSources {
     private static final int MAX_SLOWDOWN_FACTOR = 8;
 
     private static final long RATE_WINDOW_MILLIS = 10_000;
+    /** More than the heartbeats and the peer's own requests add while a request waits. */
+    private static final long ARRIVAL_BYTES = 4096;
+
+    private static final long SLOW_TRANSFER_MILLIS = 1000;
+    private static final long SLOW_LINK_WINDOW_MILLIS = 30_000;
     /** Each may hold the earlier parts of a block or snapshot. */
     private static final int MAX_OVERDUE_DOWNLOADS = 8;
 
@@ -50,6 +55,10 @@ final class SyncSources {
         long replyMillis = INITIAL_REPLY_MILLIS;
         long backoffMillis;
         long availableMillis = Long.MIN_VALUE;
+        /** The rate of its latest slow transfer, which counts until slowUntilMillis. */
+        long slowBytesPerMillisecond;
+
+        long slowUntilMillis = Long.MIN_VALUE;
     }
 
     private final CoreContext context;
@@ -112,6 +121,7 @@ final class SyncSources {
         download.timeoutMillis = isContinuation ? continuationTimeoutMillis : REQUEST_TIMEOUT_MILLIS;
         download.requestId = requestIds.nextLong();
         download.requestMillis = context.getNowMillis();
+        download.arrivalMillis = Long.MAX_VALUE;
         download.initialReceivedBytes = context.ports().network().getReceivedBulkBytes(download.peer);
         context.ports().network().send(download.peer, requestFactory.apply(download.requestId));
     }
@@ -138,8 +148,19 @@ final class SyncSources {
         return context.getNowMillis() - download.requestMillis - transferMillis;
     }
 
+    /** True if recent replies of several sources arrived slowly and none much faster, so the own link is the limit. */
+    boolean isOwnLinkSlow() {
+        long slowSourceCount = sources.stream()
+                .filter(source -> context.getNowMillis() < source.slowUntilMillis
+                        && source.slowBytesPerMillisecond * MAX_SLOWDOWN_FACTOR >= getFastestRate())
+                .count();
+        return slowSourceCount
+                > Math.min(context.cluster().getGenesis().getFaultBound(), Synchronizer.MAX_DOWNLOADS / 2);
+    }
+
     /** Returns the downloads that have just become overdue. */
     List<Download> expireRequests() {
+        downloads.forEach(this::measureTransfer);
         List<Download> expired = downloads.stream()
                 .filter(download -> download.state == Download.State.AWAITING_REPLY
                         && computeWaitMillis(download, MAX_TRANSFER_MILLIS) >= download.timeoutMillis)
@@ -161,6 +182,18 @@ final class SyncSources {
     void finishDownload(Download download, Outcome outcome) {
         downloads.remove(download);
         rateSource(download.peer, outcome);
+    }
+
+    private void measureTransfer(Download download) {
+        long nowMillis = context.getNowMillis();
+        if (download.state == Download.State.AWAITING_REPLY && countReceivedBytes(download) >= ARRIVAL_BYTES) {
+            download.arrivalMillis = Math.min(download.arrivalMillis, nowMillis);
+            if (nowMillis - download.arrivalMillis >= SLOW_TRANSFER_MILLIS) {
+                Source source = sources.get(download.peer);
+                source.slowBytesPerMillisecond = countReceivedBytes(download) / (nowMillis - download.arrivalMillis);
+                source.slowUntilMillis = nowMillis + SLOW_LINK_WINDOW_MILLIS;
+            }
+        }
     }
 
     private void recordReplyTime(Download download) {

@@ -54,6 +54,9 @@ public final class Synchronizer {
     /** A validator that keeps up is at most about three blocks behind the cluster. */
     private static final int LAG_BLOCKS = 5;
 
+    /** About as many rounds as can wait, as pending units, for a delayed connection. */
+    private static final int MAX_IN_FLIGHT_ROUNDS = 256;
+
     private static final long STALL_MILLIS = 600;
     /** The next block is requested from a second peer once the first has sent nothing for about this long. */
     private static final long HEDGE_MILLIS = 600;
@@ -90,10 +93,14 @@ public final class Synchronizer {
     private final BitSet triedSnapshotSources = new BitSet();
 
     private State state = State.FOLLOWING;
+    private long replayedHeight;
     /** Blocks are downloaded up to this height. */
     private long targetHeight;
     /** The cluster's height when this validator was last far behind. */
     private long catchUpHeight;
+
+    /** The units above this height are queued on a slow link, and are not requested again. Otherwise Long.MAX_VALUE. */
+    private long arrivedHeight = Long.MAX_VALUE;
 
     private long behindSinceMillis;
     private long farBehindSinceMillis = Long.MAX_VALUE;
@@ -114,6 +121,7 @@ public final class Synchronizer {
     /** Call after the store is replayed. */
     public void start() {
         backfill.refreshNeededHeights();
+        replayedHeight = chain.getCertifiedHeight();
         behindSinceMillis = context.getNowMillis();
     }
 
@@ -154,8 +162,12 @@ public final class Synchronizer {
         return peerHeights.getClusterHeight() > chain.getDecidedHeight() + FAR_BEHIND_BLOCKS;
     }
 
-    /** False while downloads will overtake anything decided here, so that deciding and fetching units is waste. */
-    public boolean isFollowingUnits() {
+    public boolean shouldFetchUnits() {
+        return shouldDecide() && !hasUnitsInFlight();
+    }
+
+    /** False while downloads will overtake anything decided here. */
+    public boolean shouldDecide() {
         return state != State.AWAITING_SNAPSHOT && state != State.DOWNLOADING;
     }
 
@@ -171,13 +183,22 @@ public final class Synchronizer {
 
     /** Applies and logs every transition, and sets the target height for the new state. */
     private void updateState(long nowMillis) {
-        if (peerHeights.getHighestHeight() <= chain.getCertifiedHeight()) {
+        long delayBlocks = peerHeights.getClusterHeight() - peerHeights.getQuorumHeight();
+        arrivedHeight = delayBlocks > 2 * LAG_BLOCKS
+                        && delayBlocks <= MAX_IN_FLIGHT_ROUNDS
+                        && peerHeights.getQuorumHeight() > 0
+                        && sources.isOwnLinkSlow()
+                ? peerHeights.getQuorumHeight()
+                : Long.MAX_VALUE;
+        if (Math.min(peerHeights.getHighestHeight(), arrivedHeight) <= chain.getCertifiedHeight()) {
             behindSinceMillis = nowMillis;
         }
         farBehindSinceMillis = isFarBehind() ? Math.min(farBehindSinceMillis, nowMillis) : Long.MAX_VALUE;
         if (isFarBehind()) {
             catchUpHeight = peerHeights.getClusterHeight();
-            targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, catchUpHeight) - 1;
+            targetHeight =
+                    heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, Math.min(catchUpHeight, arrivedHeight))
+                            - 1;
         }
         State nextState = selectState(nowMillis);
         if (nextState != state) {
@@ -213,7 +234,11 @@ public final class Synchronizer {
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
             return State.REPLAYING;
         }
-        return !isFollowingUnits() && isBelowTarget ? State.DOWNLOADING : State.FOLLOWING;
+        return !shouldDecide() && isBelowTarget ? State.DOWNLOADING : State.FOLLOWING;
+    }
+
+    private boolean hasUnitsInFlight() {
+        return arrivedHeight != Long.MAX_VALUE;
     }
 
     private boolean isLagging() {
@@ -222,7 +247,7 @@ public final class Synchronizer {
 
     /** True if a peer at peerHeight has a snapshot that saves more than a few blocks. */
     private boolean isSnapshotBehind(long peerHeight) {
-        return peerHeight
+        return Math.min(peerHeight, arrivedHeight)
                 > chain.getDecidedHeight() + context.cluster().getParameters().snapshotInterval() + FAR_BEHIND_BLOCKS;
     }
 
@@ -254,16 +279,16 @@ public final class Synchronizer {
         }
         if (chain.getCertifiedHeight() < targetHeight || isFarBehind()) {
             for (Candidate candidate : sources.listCandidates()) {
-                if (!requestSnapshot(candidate) && state != State.AWAITING_SNAPSHOT) {
+                if (!requestSnapshot(candidate)) {
                     requestBlocks(candidate);
                 }
             }
         }
         boolean isCatchingUp =
                 isFarBehind() || chain.getCertifiedHeight() < Math.min(targetHeight, peerHeights.getClusterHeight());
-        if (!isCatchingUp) {
-            backfill.startDownloads(
-                    isLagging() || backlogBytes > MAX_BACKFILL_BACKLOG_BYTES ? 1 : MAX_BACKFILL_DOWNLOADS);
+        if (!isCatchingUp && !hasUnitsInFlight()) {
+            boolean isBusy = isLagging() || backlogBytes > MAX_BACKFILL_BACKLOG_BYTES;
+            backfill.startDownloads(isBusy ? 1 : MAX_BACKFILL_DOWNLOADS);
         }
     }
 
@@ -280,8 +305,7 @@ public final class Synchronizer {
         if (!(isOnlyChoice || isRetryDue) || snapshotDownloads.isRunning()) {
             return false;
         }
-        // A peer that falsely claims to have removed the next block must not postpone the retries.
-        if (!isOnlyChoice) {
+        if (isRetryDue) {
             snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
         }
         triedSnapshotSources.set(candidate.peer());
@@ -305,8 +329,14 @@ public final class Synchronizer {
         long windowBlocks = Math.clamp(WINDOW_BYTES / blockDownloads.getRecentBlockBytes(), 2, 1024);
         // The next block may exceed MAX_DOWNLOADS, so that stalling sources cannot hold every download.
         long lastHeight = Math.min(
-                Math.min(targetHeight, candidate.status().certifiedHeight()),
+                Math.min(
+                        Math.min(targetHeight, arrivedHeight),
+                        candidate.status().certifiedHeight()),
                 nextHeight + (running.size() < MAX_DOWNLOADS ? windowBlocks : 0));
+        if (state == State.AWAITING_SNAPSHOT) {
+            // Only the successor of the own log's last block shows whether that log is of the peers' chain.
+            lastHeight = replayedHeight == 0 ? 0 : Math.min(lastHeight, replayedHeight + 1);
+        }
         LongPredicate isNeeded = height -> !waitingBlocks.containsKey(height)
                 && running.stream()
                         .noneMatch(download ->

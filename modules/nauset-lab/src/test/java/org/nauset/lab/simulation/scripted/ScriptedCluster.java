@@ -58,6 +58,7 @@ final class ScriptedCluster {
     private final long[] roundLimits;
     private final NavigableMap<Long, NavigableMap<Integer, UnitHeader>> headersByRound = new TreeMap<>();
     private final List<Consumer<Delivery>> observers = new ArrayList<>();
+    private long nextLoadSequence;
     private Predicate<Delivery> dropFilter = _ -> false;
     private ToLongFunction<Delivery> extraDelayMillis = _ -> 0;
 
@@ -307,6 +308,19 @@ final class ScriptedCluster {
             submitEnvelope(
                     validatorIndexes.get(offset % validatorIndexes.size()),
                     signInstructions(firstSequence + offset, "load " + offset));
+            runFor(10);
+        }
+    }
+
+    /** Submits one envelope every 10 ms to each of validatorIndexes in turn. Its sequence numbers continue from 0. */
+    void runByteLoad(int millis, int kilobytesPerSecond, List<Integer> validatorIndexes) {
+        String[] payloads = new String[kilobytesPerSecond / 100];
+        Arrays.fill(payloads, "x".repeat(1000));
+        for (int offset = 0; offset < millis / 10; offset++) {
+            submitEnvelope(
+                    validatorIndexes.get(offset % validatorIndexes.size()),
+                    signInstructions(nextLoadSequence, payloads));
+            nextLoadSequence += payloads.length;
             runFor(10);
         }
     }

@@ -1,0 +1,174 @@
+package org.nauset.lab.simulation.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.message.UnitMessage;
+
+/** Validator 0 falls behind. What it then requests, and what that costs. */
+class CatchUpTest {
+    private static final List<Integer> PEERS = List.of(1, 2, 3);
+    /** The connection from validator 2 needs more than an equal share of a slow link. */
+    private static final List<Integer> SKEWED_PEERS = List.of(1, 2, 3, 2);
+
+    private final List<BlockRequest> requests = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5, 6})
+    void linkWithHalfAgainThePayloadRateSufficesAndNothingIsRequestedTwice(int outageSeconds) {
+        ScriptedCluster cluster = createCluster(4, 50);
+        cluster.simulation.getNetwork().setReceiveRate(0, 450_000);
+        cluster.runByteLoad(2000, 300, SKEWED_PEERS);
+        PEERS.forEach(peer -> cluster.simulation.getNetwork().changeCutCount(0, peer, 1));
+        cluster.runByteLoad(1000 * outageSeconds, 300, SKEWED_PEERS);
+        PEERS.forEach(peer -> cluster.simulation.getNetwork().changeCutCount(0, peer, -1));
+
+        cluster.runByteLoad(40_000, 300, SKEWED_PEERS);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThan(cluster.getReportedHeight() - 5);
+        assertThat(cluster.getStatus(0).missingBlockHeight()).isZero();
+        assertThat(listRequestedHeights()).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void replyAfterItsTimeoutIsUsed() {
+        ScriptedCluster cluster = createCluster(4, 1000);
+        long height = leaveValidatorBehind(cluster, 3000, 100);
+        cluster.delayDeliveries(delivery -> delivery.message() instanceof BlockReply ? 5000 : 0);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof UnitMessage);
+
+        cluster.startValidator(0);
+
+        cluster.waitUntil("height=" + height, () -> cluster.getStatus(0).certifiedHeight() >= height);
+    }
+
+    @Test
+    void sourceThatIsFarSlowerThanTheOthersIsReplaced() {
+        ScriptedCluster cluster = createCluster(4, 1000);
+        long height = leaveValidatorBehind(cluster, 3000, 4000);
+        // One reply would take 30 s.
+        cluster.simulation.getNetwork().setSendRate(3, 25_000);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof UnitMessage);
+
+        cluster.startValidator(0);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isEqualTo(height);
+    }
+
+    @Test
+    void nextBlockIsRequestedFromASecondPeerBeforeTheTimeout() {
+        ScriptedCluster cluster = createCluster(4, 1000);
+        long height = leaveValidatorBehind(cluster, 3000, 100);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof UnitMessage
+                || (delivery.message() instanceof BlockRequest && delivery.recipient() != 3));
+
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isEqualTo(height);
+    }
+
+    @Test
+    void heldUnitsAreDecidedWithoutDownloadsOrSignatureChecks() {
+        ScriptedCluster cluster = createCluster(7, 1000);
+        cluster.runByteLoad(1000, 100, PEERS);
+        long missedRound = cluster.getStatus(0).quorumRound() + 2;
+        long verifiedCount = cluster.getStatus(0).verifiedSignatureCount();
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof BlockReply
+                || (delivery.recipient() == 0
+                        && delivery.message() instanceof UnitMessage message
+                        && message.unit().getHeader().round() == missedRound));
+        cluster.runByteLoad(5000, 100, PEERS);
+        assertThat(cluster.getStatus(0).certifiedHeight()).isLessThan(missedRound);
+
+        cluster.dropDeliveries(_ -> false);
+        cluster.waitForIdenticalBlocks(10);
+
+        // 100 blocks with 300 merged envelopes have passed.
+        assertThat(listRequestedHeights()).isNotEmpty().allMatch(height -> height < missedRound + 30);
+        assertThat(cluster.getStatus(0).verifiedSignatureCount() - verifiedCount)
+                .isLessThan(20);
+    }
+
+    @Test
+    void missedUnitsAreNotDecidedWhileTheirBlocksArrive() {
+        ScriptedCluster cluster = createCluster(7, 1000);
+        long height = leaveValidatorBehind(cluster, 1400, 100);
+        cluster.delayDeliveries(delivery -> switch (delivery.message()) {
+            case BlockReply _ -> 250;
+            case UnitMessage _ -> 100;
+            default -> 0;
+        });
+
+        cluster.startValidator(0);
+        cluster.waitUntil("height=" + height, () -> cluster.getStatus(0).certifiedHeight() >= height);
+
+        assertThat(cluster.getStatus(0).verifiedSignatureCount()).isLessThan(15);
+    }
+
+    @Test
+    void downloadsPauseWhileTheDiskIsBehind() {
+        ScriptedCluster cluster = createCluster(4, 1000);
+        long height = leaveValidatorBehind(cluster, 12_000, 6000);
+        cluster.getValidator(0).getDisk().setExtraDelayMicros(1_000_000_000);
+
+        cluster.startValidator(0);
+        cluster.runFor(10_000);
+
+        // The blocks hold 76 MB, and the backlog's limit is 48 MiB.
+        assertThat(cluster.getStatus(0).certifiedHeight()).isBetween(height / 2, height * 9 / 10);
+    }
+
+    @Test
+    void requestIdsFollowNoProgression() {
+        ScriptedCluster cluster = createCluster(4, 1000);
+        leaveValidatorBehind(cluster, 3000, 100);
+        cluster.startValidator(0);
+        cluster.runFor(1000);
+
+        assertThat(IntStream.range(1, requests.size())
+                        .mapToLong(index -> requests.get(index).requestId()
+                                - requests.get(index - 1).requestId()))
+                .hasSizeGreaterThan(2)
+                .doesNotHaveDuplicates()
+                .allMatch(difference -> Math.abs(difference) > Integer.MAX_VALUE);
+    }
+
+    private ScriptedCluster createCluster(int validatorCount, int snapshotInterval) {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = validatorCount;
+            script.snapshotInterval = snapshotInterval;
+        });
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.sender() == 0 && delivery.message() instanceof BlockRequest request) {
+                requests.add(request);
+            }
+        });
+        return cluster;
+    }
+
+    /** Stops validator 0, runs the load, pauses the rounds and returns the cluster's height. */
+    private static long leaveValidatorBehind(ScriptedCluster cluster, int millis, int kilobytesPerSecond) {
+        cluster.stopValidator(0);
+        cluster.runByteLoad(millis, kilobytesPerSecond, PEERS);
+        cluster.pauseRounds();
+        return cluster.getReportedHeight();
+    }
+
+    private List<Long> listRequestedHeights() {
+        return requests.stream()
+                .flatMapToLong(request ->
+                        LongStream.range(request.firstHeight(), request.firstHeight() + request.blockCount()))
+                .boxed()
+                .toList();
+    }
+}

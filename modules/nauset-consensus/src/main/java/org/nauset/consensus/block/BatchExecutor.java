@@ -63,9 +63,10 @@ final class BatchExecutor {
             AdmittedUnit unit = getUnit(batchUnit);
             if (limit.tryAddUnit(unit) && unit.getEnvelopeCount() > 0) {
                 draft.executedUnits.add(unit);
-                verification.requireVerdicts(unit);
+                ledger.addPendingEnrolments(graph.loadEnvelopes(unit), draft.height);
             }
         }
+        draft.executedUnits.forEach(verification::requireVerdicts);
     }
 
     int getDraftCount() {
@@ -85,11 +86,13 @@ final class BatchExecutor {
             }
         }
         unitIndex = 0;
+        ledger.removePendingEnrolments(draft.height);
         return drafts.poll();
     }
 
     void discardDrafts() {
         drafts.clear();
+        ledger.removePendingEnrolments(Long.MAX_VALUE);
         unitIndex = 0;
         cursor = null;
     }
@@ -107,8 +110,6 @@ final class BatchExecutor {
             Envelope envelope = current.envelopes.get(index);
             EnvelopeOutcome outcome = ledger.executeEnvelope(envelope, current.verdicts.getVerdict(index), sink);
             if (outcome == null) {
-                // Starts another pass if the gateway was enrolled after the last one.
-                verification.requireVerdicts(unit);
                 return false;
             }
             current.outcomes.add(outcome);

@@ -18,10 +18,15 @@ import org.nauset.protocol.genesis.ClientRole;
 
 /** Every gateway and reader ever registered. The consensus thread writes it; the public methods are thread-safe. */
 public final class ClientRegistry {
+    private record PendingEnrolment(ClientRecord gateway, long height) {}
+
     private final ClusterContext cluster;
     private final Map<Digest, ClientRecord> recordsById = new ConcurrentHashMap<>();
     /** In order of registration, which is the same on every validator. */
     private final List<ClientRecord> records = new ArrayList<>();
+
+    /** The gateways that decided batches may enrol. An ID commits to its key, so a verdict needs no valid enrolment. */
+    private final Map<Digest, PendingEnrolment> pendingEnrolments = new ConcurrentHashMap<>();
 
     private final int[] gatewayCounts;
     private final int[] readerCounts;
@@ -62,7 +67,9 @@ public final class ClientRegistry {
                     && cluster.getSchemes()
                             .isAdmissibleEd25519Key(identity.publicKey().toByteArray());
         } else {
-            ClientRecord gateway = findGateway(envelope.getClientId());
+            // Read first, because a gateway is registered before its pending enrolment is removed.
+            PendingEnrolment pending = pendingEnrolments.get(envelope.getClientId());
+            ClientRecord gateway = pending == null ? findGateway(envelope.getClientId()) : pending.gateway();
             if (gateway == null) {
                 return Verdict.UNKNOWN_CLIENT;
             }
@@ -75,6 +82,19 @@ public final class ClientRegistry {
     ClientRecord findGateway(Digest id) {
         ClientRecord client = recordsById.get(id);
         return client != null && client.getIdentity().role() == ClientRole.GATEWAY ? client : null;
+    }
+
+    void addPendingEnrolment(ClientIdentity identity, long height) {
+        if (identity.role() == ClientRole.GATEWAY) {
+            ClientRecord gateway = new ClientRecord(identity, cluster.getSchemes());
+            pendingEnrolments.put(gateway.getId(), new PendingEnrolment(gateway, height));
+        }
+    }
+
+    void removePendingEnrolments(long maxHeight) {
+        if (!pendingEnrolments.isEmpty()) {
+            pendingEnrolments.values().removeIf(pending -> pending.height() <= maxHeight);
+        }
     }
 
     void setCertifiedEndPosition(long position) {

@@ -1,5 +1,6 @@
 package org.nauset.consensus.ledger;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.EnvelopeOutcome;
@@ -39,6 +40,23 @@ public final class Ledger {
 
     public ClientRegistry getRegistry() {
         return registry;
+    }
+
+    /**
+     * Makes the keys that a decided unit enrols known to {@link ClientRegistry#verifyEnvelope}. Execution would otherwise
+     * wait for new verdicts after each enrolment.
+     */
+    public void addPendingEnrolments(List<Envelope> envelopes, long height) {
+        for (Envelope envelope : envelopes) {
+            if (envelope.getKind() == EntryKind.ENROLMENT) {
+                registry.addPendingEnrolment(envelope.decodeIdentity(), height);
+            }
+        }
+    }
+
+    /** Call when the batches up to maxHeight are executed or discarded. */
+    public void removePendingEnrolments(long maxHeight) {
+        registry.removePendingEnrolments(maxHeight);
     }
 
     /**

@@ -4,6 +4,6 @@ package org.nauset.consensus.ledger;
 public enum Verdict {
     VALID,
     INVALID,
-    /** No gateway with the envelope's ID is registered here yet. */
+    /** No gateway with the envelope's ID is registered here, or has an enrolment in a decided batch. */
     UNKNOWN_CLIENT
 }

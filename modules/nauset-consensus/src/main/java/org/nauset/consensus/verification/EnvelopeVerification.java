@@ -122,22 +122,18 @@ public final class EnvelopeVerification {
         }
     }
 
-    /** Starts a pass over the envelopes of an ordered unit that have no verdict, unless one is running. */
+    /** Starts a pass over the envelopes of an ordered unit that have no verdict, after any that is running. */
     public void requireVerdicts(AdmittedUnit unit) {
         UnitVerdicts verdicts = getVerdicts(unit);
         if (verdicts.isAllValid() || unit.getEnvelopeCount() == 0) {
             return;
         }
-        if (!verdicts.isOrdered) {
-            verdicts.isOrdered = true;
-            assignment.recordUnattestedUnit(
-                    unit.getReference(),
-                    attestations.getAttesters(unit.getReference()),
-                    ports.clock().getMonotonicMillis());
-        }
-        if (!verdicts.isBusy()) {
-            enqueueUnit(verdicts, orderedQueue);
-        }
+        assignment.recordUnattestedUnit(
+                unit.getReference(),
+                attestations.getAttesters(unit.getReference()),
+                ports.clock().getMonotonicMillis());
+        verdicts.needsOrderedPass = true;
+        startOrderedPassIfIdle(verdicts);
     }
 
     /** Assigned units go first: every other validator may be waiting for their attestations. */
@@ -207,6 +203,13 @@ public final class EnvelopeVerification {
         return verdicts;
     }
 
+    private void startOrderedPassIfIdle(UnitVerdicts verdicts) {
+        if (verdicts.needsOrderedPass && !verdicts.isBusy() && !verdicts.isAllValid()) {
+            verdicts.needsOrderedPass = false;
+            enqueueUnit(verdicts, orderedQueue);
+        }
+    }
+
     private static void enqueueUnit(UnitVerdicts verdicts, Deque<UnitVerdicts> queue) {
         verdicts.isQueued = true;
         verdicts.nextEnvelopeIndex = 0;
@@ -271,5 +274,6 @@ public final class EnvelopeVerification {
                 outbox.requestFlush(ATTESTATION_DELAY_MILLIS);
             }
         }
+        startOrderedPassIfIdle(verdicts);
     }
 }

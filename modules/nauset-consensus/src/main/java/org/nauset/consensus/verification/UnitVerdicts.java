@@ -17,7 +17,8 @@ public final class UnitVerdicts {
     int openTaskCount;
     boolean isQueued;
     boolean isAssigned;
-    boolean isOrdered;
+    /** A pass that began before the unit was ordered may have lacked the keys that its batch enrols. */
+    boolean needsOrderedPass;
 
     UnitVerdicts(AdmittedUnit unit) {
         this.unit = unit;

@@ -19,6 +19,7 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -99,7 +100,8 @@ public final class BlockChain {
         Snapshot snapshot = archive.readNewestSnapshot();
         if (snapshot != null) {
             durableSnapshotHeight = snapshot.getHeight();
-            restoreSnapshot(snapshot);
+            state.installSnapshot(snapshot.state());
+            setCertifiedTip(snapshot.checkpoint().header());
         }
         for (CertifiedBlock block = archive.readBlock(getCertifiedHeight() + 1);
                 block != null;
@@ -187,7 +189,7 @@ public final class BlockChain {
         if (built == null) {
             return false;
         }
-        checkOwnHeader(built, block.getHeader());
+        ChainConflicts.checkOwnHeader(built.header, block.getHeader());
         certifyBuiltBlock(built, block.checkpoint());
         return true;
     }
@@ -202,15 +204,21 @@ public final class BlockChain {
         CheckpointExchange.OpenBlock built = checkpoints.findBlock(snapshot.getHeight());
         if (built != null) {
             // The state is already there. Only the checkpoints below are missing, and retention may have removed them.
-            checkOwnHeader(built, snapshot.checkpoint().header());
+            ChainConflicts.checkOwnHeader(built.header, snapshot.checkpoint().header());
             saveSnapshot(snapshot);
             setCertifiedTip(built.header);
             return;
         }
         executor.discardDrafts();
         hashingDrafts.clear();
+        try {
+            state.installSnapshot(snapshot.state());
+        } catch (MalformedException exception) {
+            throw ChainConflicts.createFailure("the snapshot at height=" + snapshot.getHeight()
+                    + " does not continue the own state: " + exception.getMessage());
+        }
         saveSnapshot(snapshot);
-        restoreSnapshot(snapshot);
+        setCertifiedTip(snapshot.checkpoint().header());
     }
 
     public void handleShare(int peer, CheckpointShare share) {
@@ -246,13 +254,6 @@ public final class BlockChain {
         return certifiedMillis;
     }
 
-    private static void checkOwnHeader(CheckpointExchange.OpenBlock built, BlockHeader certified) {
-        if (!built.header.equals(certified)) {
-            throw new IllegalStateException(
-                    "own header=" + built.header + " differs from certified header=" + certified);
-        }
-    }
-
     private void buildHeaders() {
         while (!hashingDrafts.isEmpty() && hashingDrafts.getFirst().digests != null) {
             BlockDraft draft = hashingDrafts.removeFirst();
@@ -279,10 +280,7 @@ public final class BlockChain {
 
     /** Returns the snapshot that the block certifies, if any. */
     private Optional<Snapshot> applyToState(CertifiedBlock block) {
-        if (!block.getHeader().previousDigest().equals(certifiedTip.headerDigest())) {
-            throw new IllegalStateException(
-                    "certified header=" + block.getHeader() + " does not follow " + certifiedTip);
-        }
+        ChainConflicts.checkPredecessor(certifiedTip.headerDigest(), block.getHeader());
         state.applyBlock(block);
         if (block.getHeader().hasSnapshot()) {
             Snapshot snapshot = new Snapshot(block.checkpoint(), state.encodeSnapshot());
@@ -298,11 +296,6 @@ public final class BlockChain {
         ports.store().saveSnapshot(snapshot);
         // The store syncs the log for every snapshot, so this adds no fsync.
         ports.store().requestSync(() -> durableSnapshotHeight = height);
-    }
-
-    private void restoreSnapshot(Snapshot snapshot) {
-        state.installSnapshot(snapshot.state());
-        setCertifiedTip(snapshot.checkpoint().header());
     }
 
     private void setCertifiedTip(BlockHeader header) {

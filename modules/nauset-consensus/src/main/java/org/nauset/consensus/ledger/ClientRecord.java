@@ -120,9 +120,11 @@ public final class ClientRecord {
                                 .writeInt((int) (run.endSequence() - base)));
     }
 
+    /** @throws MalformedException also if the state lacks entries that this record has */
     synchronized void readState(ByteReader reader, int sequenceWindow) {
         isRevoked = reader.readBoolean();
-        nextOrdinal = reader.readCounter("nextOrdinal");
+        nextOrdinal = MalformedException.checkRange(
+                "nextOrdinal", reader.readCounter("nextOrdinal"), nextOrdinal, ByteReader.MAX_COUNTER);
         long base = reader.readCounter("lowestOpenSequence");
         lowestOpenSequence = base;
         finalSequences = null;

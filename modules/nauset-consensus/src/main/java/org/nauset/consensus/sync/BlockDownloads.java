@@ -2,6 +2,7 @@ package org.nauset.consensus.sync;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.nauset.consensus.block.ChainConflicts;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
@@ -68,6 +69,10 @@ final class BlockDownloads {
     private VerifiedReply verifyReply(BlockDownload download, BlockReply reply) {
         try {
             List<CertifiedBlock> blocks = download.verifyReply(context.cluster(), reply.parts());
+            if (!blocks.isEmpty()) {
+                ChainConflicts.checkStoredPredecessor(
+                        context.ports().store().getArchive(), blocks.getFirst().getHeader());
+            }
             long totalBytes = blocks.stream()
                     .mapToLong(block -> BlockReply.estimatePartBytes(block.batch(), block.entries()))
                     .sum();

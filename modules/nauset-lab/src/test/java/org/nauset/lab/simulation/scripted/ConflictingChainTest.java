@@ -1,0 +1,133 @@
+package org.nauset.lab.simulation.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.block.ChainConflicts;
+import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.message.CheckpointShare;
+import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.SnapshotReply;
+import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.consensus.port.BlockArchive;
+import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.scenario.FaultAction;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Snapshot;
+
+/** Two clusters with the same keys certify different chains. Validator 0 of one then has only peers that serve the other. */
+class ConflictingChainTest {
+    private static final int OTHER_HEIGHT = 100;
+
+    private ScriptedCluster cluster = new ScriptedCluster(script -> script.snapshotInterval = 10);
+    private final ScriptedCluster otherCluster = new ScriptedCluster(script -> script.snapshotInterval = 10);
+
+    @Test
+    void stopsWhenItsOwnHeaderDiffersFromACheckpoint() {
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof CheckpointShare);
+        submitPayment(cluster, "pay A");
+        cluster.runFor(600);
+        submitPayment(otherCluster, "pay B");
+
+        serveOtherChain(() -> true, /* servesSnapshot= */ false);
+
+        assertValidatorStops("differs from certified header");
+    }
+
+    @Test
+    void stopsWhenTheNextBlockDoesNotFollowItsOwn() {
+        certifyPayment(cluster, "pay A");
+        submitPayment(otherCluster, "pay B");
+
+        serveOtherChain(() -> true, /* servesSnapshot= */ false);
+
+        assertValidatorStops("does not follow the own headerDigest");
+    }
+
+    @Test
+    void stopsBeforeInstallingASnapshotThatLacksItsEntries() {
+        certifyPayment(cluster, "pay A");
+
+        serveOtherChain(() -> false, /* servesSnapshot= */ true);
+
+        assertValidatorStops("nextOrdinal=0");
+        assertThat(getSnapshotHeight()).isLessThan(OTHER_HEIGHT);
+    }
+
+    @Test
+    void stopsWhenBackfillDoesNotJoinItsOwnBlocks() {
+        // The lie only exempts validator 0 from the checkers, which would end the run at the snapshot.
+        cluster = new ScriptedCluster(script -> {
+            script.snapshotInterval = 10;
+            script.lies = List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.CENSOR, List.of(0), 2));
+        });
+        certifyPayment(cluster, "pay A");
+        submitPayment(otherCluster, "pay B");
+
+        serveOtherChain(
+                () -> cluster.getValidator(0).findProcess() != null && getSnapshotHeight() >= OTHER_HEIGHT,
+                /* servesSnapshot= */ true);
+
+        cluster.waitUntil("the stop", () -> cluster.getEventCount("liar_exceptions") == 1);
+        cluster.startValidator(0);
+        BlockArchive archive = cluster.getProcess(0).getArchive();
+        BlockHeader missingHeader = otherCluster
+                .getProcess(1)
+                .getArchive()
+                .readBlock(archive.findMissingHeight(1))
+                .getHeader();
+        assertThatThrownBy(() -> ChainConflicts.checkStoredPredecessor(archive, missingHeader))
+                .hasMessageContaining("chain conflicts");
+        cluster.waitUntil("the stop after a restart", () -> cluster.getEventCount("liar_exceptions") == 2);
+    }
+
+    private static void submitPayment(ScriptedCluster target, String payload) {
+        target.submitEnvelope(1, target.signInstructions(0, payload));
+    }
+
+    private static void certifyPayment(ScriptedCluster target, String payload) {
+        submitPayment(target, payload);
+        assertThat(ScriptedCluster.listEntries(target.waitForIdenticalBlocks(12)))
+                .hasSize(1);
+    }
+
+    private long getSnapshotHeight() {
+        return cluster.getProcess(0).getArchive().readNewestSnapshot().getHeight();
+    }
+
+    private void serveOtherChain(BooleanSupplier servesBlocks, boolean servesSnapshot) {
+        otherCluster.waitForHeight(OTHER_HEIGHT + 1);
+        BlockArchive archive = otherCluster.getProcess(1).getArchive();
+        Snapshot snapshot = archive.readNewestSnapshot();
+        for (int index = 1; index < 4; index++) {
+            cluster.stopValidator(index);
+            ByzantinePeer source = new ByzantinePeer(cluster, index);
+            source.setResponder((peer, message) -> {
+                if (message instanceof PeerStatus && peer == 0) {
+                    source.network.send(0, new PeerStatus(OTHER_HEIGHT, OTHER_HEIGHT, 1, 0, new BitSet()));
+                } else if (message instanceof SnapshotRequest request && servesSnapshot) {
+                    source.network.send(
+                            0, new SnapshotReply(request.requestId(), snapshot.checkpoint(), snapshot.state()));
+                } else if (message instanceof BlockRequest request && servesBlocks.getAsBoolean()) {
+                    CertifiedBlock block = archive.readBlock(request.firstHeight());
+                    BlockReply.Part part = new BlockReply.Part(block.checkpoint(), block.batch(), 0, block.entries());
+                    source.network.send(0, new BlockReply(request.requestId(), List.of(part)));
+                }
+            });
+            cluster.simulation.getNetwork().attachEndpoint(index, source);
+        }
+    }
+
+    private void assertValidatorStops(String expectedEvidence) {
+        assertThatThrownBy(() -> cluster.runFor(60_000))
+                .hasMessageContaining("validator=0 threw")
+                .rootCause()
+                .hasMessageContainingAll("chain conflicts", expectedEvidence);
+    }
+}

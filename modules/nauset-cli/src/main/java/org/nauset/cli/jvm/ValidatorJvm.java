@@ -48,7 +48,12 @@ public final class ValidatorJvm {
      */
     public static ProcessBuilder createTrainingProcessBuilder(
             Path outputFile, String mainClass, List<String> arguments, Path logFile) {
-        List<String> options = List.of("-XX:AOTCacheOutput=" + outputFile, "-XX:ActiveProcessorCount=4", "-Xmx1g");
+        // Under another ThreadPriorityPolicy, a JVM with the privilege would undo the effect of nice.
+        List<String> options = List.of(
+                "-XX:AOTCacheOutput=" + outputFile,
+                "-XX:ThreadPriorityPolicy=0",
+                "-XX:ActiveProcessorCount=4",
+                "-Xmx1g");
         ProcessBuilder builder = createBuilder(options, mainClass, arguments, logFile);
         builder.command().addAll(0, List.of("nice", "-n", "19"));
         // Standard output would fill the log with the results of the client commands.

@@ -13,6 +13,7 @@ final class JvmSizing {
     private static final List<String> SHARED_PROCESSOR_OPTIONS = List.of(
             "-XX:-UseG1GC",
             "-XX:+UseSerialGC",
+            "-XX:ThreadPriorityPolicy=0",
             "-XX:MaxInlineLevel=2",
             "-XX:FreqInlineSize=35",
             "-XX:InlineSmallCode=800",
@@ -38,7 +39,13 @@ final class JvmSizing {
 
     /** A collector pause, or the first use of a heap page, would delay every link (journal/link-emulation.md). */
     static List<String> createEmulatorOptions() {
-        return List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms512m", "-Xmx6g");
+        return List.of(
+                "-XX:-UseG1GC",
+                "-XX:+UseZGC",
+                "-XX:ThreadPriorityPolicy=0",
+                "-XX:+AlwaysPreTouch",
+                "-Xms512m",
+                "-Xmx6g");
     }
 
     /**
@@ -53,6 +60,7 @@ final class JvmSizing {
                 "-XX:+AlwaysPreTouch",
                 "-Xms" + heapMebibytes + "m",
                 "-XX:SoftMaxHeapSize=" + heapMebibytes + "m",
+                "-XX:ThreadPriorityPolicy=0",
                 "-Xmx4g",
                 "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
     }

@@ -1,14 +1,12 @@
 package org.nauset.cli;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Objects;
 import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.protocol.file.TextFiles;
 
 /** Durable creation of secret key files whose loss cannot be repaired. */
 public final class KeyFiles {
@@ -19,13 +17,9 @@ public final class KeyFiles {
         byte[] seed = new byte[Ed25519Keys.SEED_SIZE_BYTES];
         random.nextBytes(seed);
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        try {
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            SecretKeyFile.write(file, seed);
-        } catch (IOException e) {
-            throw new ConfigException(file, e);
-        }
+        TextFiles.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        SecretKeyFile.write(file, seed);
         return seed;
     }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -91,8 +90,7 @@ public final class AotCacheWriter {
                 throw new CommandException("the jars changed during the training run for file=" + cacheFile);
             }
             Files.setPosixFilePermissions(outputFile, PosixFilePermissions.fromString("rw-------"));
-            TextFiles.syncFile(outputFile);
-            Files.move(outputFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+            TextFiles.moveFile(outputFile, cacheFile);
         } finally {
             killProcessTree(process);
             deleteDirectory(workDirectory);

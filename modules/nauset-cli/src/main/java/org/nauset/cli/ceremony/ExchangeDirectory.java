@@ -3,15 +3,12 @@ package org.nauset.cli.ceremony;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.nauset.cli.ceremony.dkg.CeremonyResult;
@@ -99,18 +96,8 @@ final class ExchangeDirectory {
 
     /** Creates or replaces {@code file} atomically, because other members may be reading the directory. */
     static void writeJson(Path file, Object value) {
-        Path temporaryFile = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
-        try {
-            Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-            Files.writeString(
-                    temporaryFile,
-                    JsonDocuments.formatDocument(value, true) + "\n",
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.DSYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new ConfigException(file, e);
-        }
+        TextFiles.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+        TextFiles.writeText(file, JsonDocuments.formatDocument(value, true) + "\n");
     }
 
     private Optional<SignedDocument> tryReadDocument(Path file, DocumentKind kind, Consumer<SignedDocument> verifier) {

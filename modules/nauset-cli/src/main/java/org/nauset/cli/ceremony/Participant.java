@@ -107,6 +107,7 @@ final class Participant {
             complaints.add(complaint);
         }
         qualification.applyComplaints(complaints);
+        qualification.excludeDegenerateSums();
         List<CeremonyResult.DealerDecision> decisions = qualification.listDecisions();
         for (int index = 0; index < decisions.size(); index++) {
             DealerStatus status = decisions.get(index).status();

@@ -28,8 +28,14 @@ final class RosterSetup {
             NetworkAddress peerAddress,
             NetworkAddress clientAddress) {
         Announcement.checkName(name);
-        Announcement.checkAddress(peerAddress);
-        Announcement.checkAddress(clientAddress);
+        for (NetworkAddress address : List.of(peerAddress, clientAddress)) {
+            Announcement.checkAddress(address);
+            if (address.isWildcard()) {
+                throw new IllegalArgumentException(
+                        "address=" + address
+                                + " is a wildcard, which other members cannot dial; expected this host's name or public address. To listen on all interfaces, set peer_listen_address and client_listen_address in validator.toml");
+            }
+        }
         if (peerAddress.equals(clientAddress)) {
             throw new CommandException("peer_address and client_address are both " + peerAddress);
         }

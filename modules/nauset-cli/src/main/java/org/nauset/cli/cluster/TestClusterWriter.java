@@ -1,6 +1,5 @@
 package org.nauset.cli.cluster;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -19,6 +18,7 @@ import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
@@ -63,9 +63,9 @@ public final class TestClusterWriter {
     }
 
     private DealtCluster writeFiles() {
-        createDirectory(layout.directory());
+        TextFiles.createDirectories(layout.directory());
         GenesisFile.write(layout.getGenesisFile(), cluster.genesis());
-        createDirectory(layout.getGatewayDirectory());
+        TextFiles.createDirectories(layout.getGatewayDirectory());
         IntStream.range(0, options.addresses().size()).parallel().forEach(this::writeValidator);
         IntStream.range(0, cluster.getGatewayCount())
                 .parallel()
@@ -80,7 +80,7 @@ public final class TestClusterWriter {
     private void writeValidator(int validatorIndex) {
         DealtCluster.MemberSecrets secrets = cluster.memberSecrets().get(validatorIndex);
         Path memberKeyFile = layout.getMemberKeyFile(validatorIndex);
-        createDirectory(Objects.requireNonNull(memberKeyFile.getParent()));
+        TextFiles.createDirectories(Objects.requireNonNull(memberKeyFile.getParent()));
         writeKey(memberKeyFile, secrets.memberSeed());
         ClientFiles.writeConfig(
                 memberKeyFile.resolveSibling("member.toml"),
@@ -112,7 +112,7 @@ public final class TestClusterWriter {
         DealtCluster.MemberSecrets secrets = cluster.memberSecrets().get(validatorIndex);
         // The key files and the data directory have the default names of validator.toml.
         Path keyDirectory = layout.getValidatorKeyDirectory(validatorIndex);
-        createDirectory(keyDirectory);
+        TextFiles.createDirectories(keyDirectory);
         writeKey(keyDirectory.resolve("validator.key"), secrets.validatorSeed());
         writeKey(keyDirectory.resolve("beacon-share.key"), secrets.beaconShare());
         writeKey(keyDirectory.resolve("checkpoint-share.key"), secrets.checkpointShare());
@@ -135,12 +135,14 @@ public final class TestClusterWriter {
         SecretKeyFile.writeWithoutSync(
                 keyFile, cluster.clientSeeds().get(clientIndex).toByteArray());
         ClientIdentity client = cluster.genesis().initialClients().get(clientIndex);
-        ClientFiles.writeConfig(
+        TextFiles.writeTextWithoutSync(
                 configFile,
-                layout.getGenesisFile(),
-                client.memberIndex(),
-                keyFile,
-                CallerRole.valueOf(client.role().name()));
+                ClientFiles.formatConfig(
+                        configFile,
+                        layout.getGenesisFile(),
+                        client.memberIndex(),
+                        keyFile,
+                        CallerRole.valueOf(client.role().name())));
     }
 
     /** Relative paths let the directory be moved, or copied to other hosts. */
@@ -150,13 +152,5 @@ public final class TestClusterWriter {
 
     private static void writeKey(Path file, Bytes secretKey) {
         SecretKeyFile.write(file, secretKey.toByteArray());
-    }
-
-    private static void createDirectory(Path directory) {
-        try {
-            Files.createDirectories(directory);
-        } catch (IOException e) {
-            throw new ConfigException(directory, e);
-        }
     }
 }

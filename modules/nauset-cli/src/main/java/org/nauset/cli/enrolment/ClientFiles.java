@@ -23,15 +23,20 @@ public final class ClientFiles {
 
     private ClientFiles() {}
 
-    /** Writes paths relative to {@code configFile}, so that the directory can be moved or copied to other hosts. */
     public static void writeConfig(Path configFile, Path genesisFile, int memberIndex, Path keyFile, CallerRole role) {
+        TextFiles.writeText(configFile, formatConfig(configFile, genesisFile, memberIndex, keyFile, role));
+    }
+
+    /** Uses paths relative to {@code configFile}, so that the directory can be moved or copied to other hosts. */
+    public static String formatConfig(
+            Path configFile, Path genesisFile, int memberIndex, Path keyFile, CallerRole role) {
         Path directory = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
         Map<String, Object> settings = new LinkedHashMap<>();
         settings.put("genesis_file", directory.relativize(genesisFile.toAbsolutePath()));
         settings.put("member_index", memberIndex);
         settings.put("key_file", directory.relativize(keyFile.toAbsolutePath()));
         settings.put("role", role.name().toLowerCase(Locale.ROOT));
-        ConfigFile.write(configFile, settings);
+        return ConfigFile.formatSettings(settings);
     }
 
     static void writeIdentity(Path file, Digest clusterId, ClientIdentity identity) {

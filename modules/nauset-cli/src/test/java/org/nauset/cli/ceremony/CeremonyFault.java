@@ -3,7 +3,7 @@ package org.nauset.cli.ceremony;
 import org.nauset.cli.ceremony.dkg.DealerStatus;
 
 /** The ways in which a dealer misbehaves, with the expected decision. */
-enum Cheat {
+enum CeremonyFault {
     NO_DEALING(DealerStatus.NO_DEALING),
     TRUNCATED_FILE(DealerStatus.NO_DEALING),
     CONFLICTING_DEALINGS(DealerStatus.CONFLICTING_DEALINGS),
@@ -21,7 +21,7 @@ enum Cheat {
 
     final DealerStatus expectedStatus;
 
-    Cheat(DealerStatus expectedStatus) {
+    CeremonyFault(DealerStatus expectedStatus) {
         this.expectedStatus = expectedStatus;
     }
 }

@@ -24,7 +24,7 @@ class CeremonyScaleTest {
     enum Faults {
         NONE,
         ABSENT,
-        CHEATING
+        BYZANTINE
     }
 
     @ParameterizedTest
@@ -34,13 +34,14 @@ class CeremonyScaleTest {
         TestCeremony ceremony = new TestCeremony(directory, MEMBER_COUNT);
         int honestCount = faults == Faults.NONE ? MEMBER_COUNT : Genesis.computeQuorumSize(MEMBER_COUNT);
         ceremony.publishDealings(IntStream.range(0, honestCount));
-        List<Cheat> cheats = List.of(Cheat.values());
+        List<CeremonyFault> dealerFaults = List.of(CeremonyFault.values());
         List<DealerStatus> expectedStatuses = new ArrayList<>();
         for (int index = 0; index < MEMBER_COUNT; index++) {
-            Cheat cheat = faults == Faults.ABSENT ? Cheat.NO_DEALING : cheats.get(index % cheats.size());
-            expectedStatuses.add(index < honestCount ? DealerStatus.QUALIFIED : cheat.expectedStatus);
+            CeremonyFault fault =
+                    faults == Faults.ABSENT ? CeremonyFault.NO_DEALING : dealerFaults.get(index % dealerFaults.size());
+            expectedStatuses.add(index < honestCount ? DealerStatus.QUALIFIED : fault.expectedStatus);
             if (index >= honestCount) {
-                ceremony.publishCheat(cheat, index, index % 4);
+                ceremony.publishFaultyDealing(fault, index, index % 4);
             }
         }
         // The four recipients of invalid shares go first, so that one pass of all members reaches agreement.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.cli.ceremony.dkg.CeremonyResult;
 import org.nauset.cli.ceremony.dkg.DealerStatus;
 import org.nauset.cli.ceremony.dkg.Dealing;
@@ -26,6 +27,7 @@ import org.nauset.cli.ceremony.dkg.Roster;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.NetworkAddress;
 import supranational.blst.P2_Affine;
 
 /** Seven members, so f = 2 and q = 5. */
@@ -45,20 +47,31 @@ class CeremonyTest {
 
     @ParameterizedTest
     @EnumSource
-    void completesWithTwoCheatingMembers(Cheat cheat) {
+    void completesWithTwoFaultyMembers(CeremonyFault fault) {
         ceremony.publishDealings(IntStream.range(0, QUORUM_SIZE));
-        ceremony.publishCheat(cheat, 5, 1);
-        ceremony.publishCheat(cheat, 6, 3);
+        ceremony.publishFaultyDealing(fault, 5, 1);
+        ceremony.publishFaultyDealing(fault, 6, 3);
         CeremonyResult result = agreeOnResult();
 
         assertThat(result.dealers().subList(0, QUORUM_SIZE))
                 .allMatch(dealer -> dealer.status() == DealerStatus.QUALIFIED);
         assertThat(result.dealers().subList(QUORUM_SIZE, MEMBER_COUNT))
-                .allMatch(dealer -> dealer.status() == cheat.expectedStatus);
+                .allMatch(dealer -> dealer.status() == fault.expectedStatus);
         assertThat(ceremony.messages)
                 .anyMatch(message ->
                         message.matches("Excluded bank-005 .*|bank-005 (made a false|signed an invalid) .*"));
         ceremony.installAndCheck(listMembers(), result.genesisDigest());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.0.0.0:7000", "[::]:7000"})
+    void refusesAWildcardAddressBeforeWritingKeys(String address) {
+        MemberDirectory member = ceremony.getDirectory(MEMBER_COUNT);
+
+        assertThatThrownBy(() -> RosterSetup.announceMember(
+                        member, ceremony.exchange, "bank", NetworkAddress.parse(address), TestCeremony.METRICS_ADDRESS))
+                .hasMessageContainingAll(address + " is a wildcard", "peer_listen_address");
+        assertThat(member.directory()).doesNotExist();
     }
 
     @Test
@@ -91,7 +104,7 @@ class CeremonyTest {
     @Test
     void repairsSharesOfAbsentMemberAndDisclosesNothingAboutHonestDealers() {
         ceremony.publishDealings(IntStream.range(0, QUORUM_SIZE));
-        ceremony.publishCheat(Cheat.WRONG_CHECKPOINT_SHARE, 5, 6);
+        ceremony.publishFaultyDealing(CeremonyFault.WRONG_CHECKPOINT_SHARE, 5, 6);
         Bytes digest = agreeOnResult().genesisDigest();
         // Files that appear after the agreement do not change the genesis of a late member.
         ceremony.publishDealings(IntStream.of(6));

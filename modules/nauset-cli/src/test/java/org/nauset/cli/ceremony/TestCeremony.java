@@ -105,8 +105,8 @@ final class TestCeremony {
         checkThreshold(checkpointShares, genesis.getQuorumSize(), genesis.checkpointPublicKey());
     }
 
-    /** Publishes what a cheating dealer would; only {@code targetIndex} gets invalid shares. Call it after the honest dealers. */
-    void publishCheat(Cheat cheat, int dealerIndex, int targetIndex) {
+    /** Publishes what a faulty dealer would; only {@code targetIndex} gets invalid shares. Call it after the honest dealers. */
+    void publishFaultyDealing(CeremonyFault fault, int dealerIndex, int targetIndex) {
         Random random = new Random(dealerIndex);
         Dealing valid = Dealing.generateDealing(roster, dealerIndex, random);
         Dealing copied = Dealing.generateDealing(roster, targetIndex, random);
@@ -123,7 +123,7 @@ final class TestCeremony {
             ciphertexts.set(targetIndex, ciphertext);
             return replaceParts(valid, valid.beaconCommitment(), valid.beaconProof(), ciphertexts);
         };
-        List<?> contents = switch (cheat) {
+        List<?> contents = switch (fault) {
             case NO_DEALING -> List.of();
             case CONFLICTING_DEALINGS -> List.of(valid, Dealing.generateDealing(roster, dealerIndex, random));
             case WRONG_BEACON_SHARE ->
@@ -162,13 +162,15 @@ final class TestCeremony {
         };
         for (Object content : contents) {
             Path file = exchange.publishDocument(signDocument(DocumentKind.DEALING, dealerIndex, content));
-            if (cheat == Cheat.TRUNCATED_FILE) {
+            if (fault == CeremonyFault.TRUNCATED_FILE) {
                 TextFiles.writeText(file, TextFiles.readText(file, 1 << 20).substring(0, 500));
             }
         }
-        if (cheat == Cheat.FALSE_COMPLAINTS || cheat == Cheat.COMPLAINT_WITH_WRONG_KEY) {
+        if (fault == CeremonyFault.FALSE_COMPLAINTS || fault == CeremonyFault.COMPLAINT_WITH_WRONG_KEY) {
             publishFalseDisclosure(
-                    DocumentKind.COMPLAINT, dealerIndex, cheat == Cheat.FALSE_COMPLAINTS ? dealerIndex : targetIndex);
+                    DocumentKind.COMPLAINT,
+                    dealerIndex,
+                    fault == CeremonyFault.FALSE_COMPLAINTS ? dealerIndex : targetIndex);
         }
     }
 

@@ -1,12 +1,6 @@
 package org.nauset.protocol.crypto;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
@@ -30,8 +24,6 @@ public final class BlsKeys {
     private static final int COMPRESSED_FLAG = 0x80;
     private static final int INFINITY_FLAG = 0x40;
 
-    private static volatile boolean isLibraryLoaded;
-
     private BlsKeys() {}
 
     /** Returns the signing key of a big-endian scalar between 1 and the group order, exclusive of the order. */
@@ -41,7 +33,6 @@ public final class BlsKeys {
         if (value.signum() == 0 || value.compareTo(GROUP_ORDER) >= 0) {
             throw new IllegalArgumentException("BLS secret key is zero or not below the group order");
         }
-        loadLibrary();
         SecretKey secretKey = new SecretKey();
         secretKey.from_bendian(scalar);
         return new NativeSigningKey(secretKey);
@@ -57,7 +48,6 @@ public final class BlsKeys {
         if (!isCompressedFinitePoint(publicKey)) {
             throw new IllegalArgumentException("BLS public key is not a compressed finite point");
         }
-        loadLibrary();
         P2_Affine point;
         try {
             point = new P2_Affine(publicKey);
@@ -70,35 +60,13 @@ public final class BlsKeys {
         return new NativeVerifyingKey(point);
     }
 
-    /** Loads the native library into this class loader, after checking that the processor can execute it. */
+    /** Loads the native library into this class loader. */
     public static void loadLibrary() {
-        if (!isLibraryLoaded) {
-            checkProcessor();
-            P1.generator();
-            isLibraryLoaded = true;
-        }
+        P1.generator();
     }
 
-    /** The Linux x86-64 build of blst uses ADX and BMI2 unconditionally, and would die of SIGILL without them. */
-    private static void checkProcessor() {
-        if (!"Linux".equals(System.getProperty("os.name")) || !"amd64".equals(System.getProperty("os.arch"))) {
-            return;
-        }
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            checkProcessorFlags(
-                    lines.filter(line -> line.startsWith("flags")).findFirst().orElse(""));
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read /proc/cpuinfo to check for ADX and BMI2", e);
-        }
-    }
-
-    static void checkProcessorFlags(String flagsLine) {
-        if (!List.of(flagsLine.split("\\s+", -1)).containsAll(List.of("adx", "bmi2"))) {
-            throw new IllegalStateException("the BLS12-381 library needs a processor with the ADX and BMI2 extensions");
-        }
-    }
-
-    private static boolean isCompressedFinitePoint(byte[] encodedPoint) {
+    /** Checks only the flags of the encoding. */
+    public static boolean isCompressedFinitePoint(byte[] encodedPoint) {
         return (encodedPoint[0] & (COMPRESSED_FLAG | INFINITY_FLAG)) == COMPRESSED_FLAG;
     }
 

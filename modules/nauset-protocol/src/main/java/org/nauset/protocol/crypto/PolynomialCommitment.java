@@ -21,7 +21,7 @@ public final class PolynomialCommitment {
     }
 
     static PolynomialCommitment commitCoefficients(List<BigInteger> coefficients) {
-        BlsKeys.loadLibrary();
+
         return new PolynomialCommitment(coefficients.stream()
                 .map(coefficient -> P2.generator().mult(coefficient).to_affine())
                 .toList());
@@ -34,7 +34,7 @@ public final class PolynomialCommitment {
      */
     public static PolynomialCommitment decodeCommitment(byte[] encoded, int threshold) {
         KeySizes.checkSize("the commitment", encoded, threshold * POINT_SIZE_BYTES);
-        BlsKeys.loadLibrary();
+
         try {
             return new PolynomialCommitment(IntStream.range(0, threshold)
                     .mapToObj(index -> new P2_Affine(

@@ -15,16 +15,18 @@ public final class SecretPolynomial {
     /** From the highest degree to the constant term. */
     private final List<BigInteger> coefficients;
 
-    private SecretPolynomial(List<BigInteger> coefficients) {
-        this.coefficients = coefficients;
+    /** @param coefficients from the highest degree to the constant term */
+    public SecretPolynomial(List<BigInteger> coefficients) {
+        this.coefficients = coefficients.stream()
+                .map(coefficient -> coefficient.mod(BlsKeys.GROUP_ORDER))
+                .toList();
     }
 
     /** Outside tests, {@code random} must be a {@link java.security.SecureRandom}. */
     public static SecretPolynomial generatePolynomial(int threshold, Random random) {
-        return new SecretPolynomial(
-                Stream.generate(() -> new BigInteger(COEFFICIENT_BIT_COUNT, random).mod(BlsKeys.GROUP_ORDER))
-                        .limit(threshold)
-                        .toList());
+        return new SecretPolynomial(Stream.generate(() -> new BigInteger(COEFFICIENT_BIT_COUNT, random))
+                .limit(threshold)
+                .toList());
     }
 
     public byte[] getSecret() {

@@ -51,10 +51,14 @@ public final class ConfigFile {
 
     /** Writes one line per setting. Numbers, booleans and collections keep their type; other values become strings. */
     public static void write(Path file, Map<String, ?> settings) {
+        TextFiles.writeText(file, formatSettings(settings));
+    }
+
+    public static String formatSettings(Map<String, ?> settings) {
         StringBuilder text = new StringBuilder();
         settings.forEach((key, value) ->
                 text.append(key).append(" = ").append(formatValue(value)).append('\n'));
-        TextFiles.writeText(file, text.toString());
+        return text.toString();
     }
 
     public Path getFile() {

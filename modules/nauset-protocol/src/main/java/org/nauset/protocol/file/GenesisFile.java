@@ -76,7 +76,6 @@ public final class GenesisFile {
                 genesis.checkpointPublicKey(),
                 genesis.initialClients());
         TextFiles.writeText(file, JsonDocuments.formatDocument(document, true) + "\n");
-        TextFiles.syncFile(file);
     }
 
     /** @throws IllegalArgumentException if a public key is not a point of prime order */

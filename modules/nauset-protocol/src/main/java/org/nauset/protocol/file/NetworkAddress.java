@@ -30,6 +30,11 @@ public record NetworkAddress(String host, int port) {
         }
     }
 
+    /** Whether the host is a form of 0.0.0.0 or ::, which only a listener can use. */
+    public boolean isWildcard() {
+        return host.matches("[0.:]+");
+    }
+
     /** Looks up the host, which may block. */
     public InetSocketAddress resolveAddress() {
         return new InetSocketAddress(host, port);

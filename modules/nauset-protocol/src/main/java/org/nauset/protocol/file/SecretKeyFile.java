@@ -20,6 +20,7 @@ public final class SecretKeyFile {
         if (!matcher.matches()) {
             throw new ConfigException(file, "not a key file; expected " + FORMAT_TAG + " and 64 hexadecimal digits");
         }
+        TextFiles.checkSecretPermissions(file);
         return HexFormat.of().parseHex(matcher.group(1));
     }
 

@@ -8,11 +8,14 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 
 /** Small UTF-8 files. Every failure is a {@link ConfigException}. */
 public final class TextFiles {
@@ -38,10 +41,61 @@ public final class TextFiles {
         return text.startsWith("\uFEFF") ? text.substring(1) : text;
     }
 
-    /** Creates or replaces {@code file}. */
+    /** Durably and atomically creates or replaces {@code file}. */
     public static void writeText(Path file, String text) {
+        Path temporaryFile = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
+        try {
+            try {
+                Files.writeString(temporaryFile, text, StandardOpenOption.CREATE_NEW);
+                moveFile(temporaryFile, file);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
+        } catch (IOException e) {
+            throw new ConfigException(file, e);
+        }
+    }
+
+    /** For the thousands of generated files of a test cluster. A power loss may leave the file empty. */
+    public static void writeTextWithoutSync(Path file, String text) {
         try {
             Files.writeString(file, text);
+        } catch (IOException e) {
+            throw new ConfigException(file, e);
+        }
+    }
+
+    /** After a power loss, {@code targetFile} has its previous content or all of {@code sourceFile}'s. */
+    public static void moveFile(Path sourceFile, Path targetFile) throws IOException {
+        syncPath(sourceFile);
+        Files.move(sourceFile, targetFile, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectoryEntry(targetFile);
+    }
+
+    /** Durably creates {@code directory} and its missing ancestors. */
+    public static void createDirectories(Path directory, FileAttribute<?>... attributes) {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory), attributes);
+            try {
+                // Unlike createDirectory, this accepts a concurrent creation.
+                syncDirectoryEntry(Files.createDirectories(directory, attributes));
+            } catch (IOException e) {
+                throw new ConfigException(directory, e);
+            }
+        }
+    }
+
+    /** Refuses a secret that every user may read or replace. Its group may, as container platforms require. */
+    public static void checkSecretPermissions(Path file) {
+        try {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+            if (permissions.contains(PosixFilePermission.OTHERS_READ)
+                    || permissions.contains(PosixFilePermission.OTHERS_WRITE)) {
+                throw new ConfigException(
+                        file,
+                        "the secret key has permissions=%s, so other users can read or write it; expected none for others (chmod 600)"
+                                .formatted(PosixFilePermissions.toString(permissions)));
+            }
         } catch (IOException e) {
             throw new ConfigException(file, e);
         }
@@ -50,18 +104,11 @@ public final class TextFiles {
     /** Durably creates {@code file} with mode 0600. An existing file is an error, because it may hold a key in use. */
     public static void writeSecretText(Path file, String text) {
         createSecretFile(file, text);
-        syncFile(file);
-    }
-
-    /** Makes the content and the directory entry of {@code file} durable; each needs its own fsync. */
-    public static void syncFile(Path file) {
-        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        for (Path path : List.of(file, directory)) {
-            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-                channel.force(true);
-            } catch (IOException e) {
-                throw new ConfigException(path, e);
-            }
+        try {
+            syncPath(file);
+            syncDirectoryEntry(file);
+        } catch (IOException e) {
+            throw new ConfigException(file, e);
         }
     }
 
@@ -77,5 +124,19 @@ public final class TextFiles {
         } catch (IOException e) {
             throw new ConfigException(file, e);
         }
+    }
+
+    private static void syncDirectoryEntry(Path path) throws IOException {
+        syncPath(getParent(path));
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path getParent(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 }

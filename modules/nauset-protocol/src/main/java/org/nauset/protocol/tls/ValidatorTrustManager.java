@@ -71,8 +71,9 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
         byte[] validatorKey = members.get(validatorIndex).validatorPublicKey().toByteArray();
         if (!Ed25519Keys.decodeVerifyingKey(validatorKey)
                 .verify(message, endorsement.signature().toByteArray())) {
-            throw new CertificateException("the certificate is not endorsed by validatorIndex=%d of clusterId=%s"
-                    .formatted(validatorIndex, context.clusterId()));
+            throw new CertificateException(
+                    "the certificate is not endorsed by validatorIndex=%d of clusterId=%s; it may have been made for another cluster's genesis file, or the genesis file was edited"
+                            .formatted(validatorIndex, context.clusterId()));
         }
     }
 

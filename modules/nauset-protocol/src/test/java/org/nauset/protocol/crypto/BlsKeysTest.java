@@ -67,11 +67,4 @@ class BlsKeysTest {
         assertThatThrownBy(() -> BlsKeys.createSigningKey(BlsKeys.GROUP_ORDER.toByteArray()))
                 .hasMessageContaining("group order");
     }
-
-    @Test
-    void namesTheMissingProcessorExtensions() {
-        BlsKeys.checkProcessorFlags("flags\t: sse2 bmi2 adx");
-        assertThatThrownBy(() -> BlsKeys.checkProcessorFlags("flags\t: sse2 bmi2"))
-                .hasMessageContaining("ADX and BMI2");
-    }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -29,7 +30,24 @@ class FileDurabilityTest {
         Path file = directory.resolve("genesis.json");
         DealtCluster cluster = DealtCluster.dealLocalCluster(4, 1, new Random(1));
         assertThat(recordSyncedPaths(() -> GenesisFile.write(file, cluster.genesis())))
-                .containsExactlyInAnyOrder(file, directory);
+                .satisfiesExactly(
+                        path -> assertThat(path.toString()).startsWith(directory + "/.genesis.json."),
+                        path -> assertThat(path).isEqualTo(directory));
+        assertThat(GenesisFile.read(file)).isEqualTo(cluster.genesis());
+    }
+
+    @Test
+    void syncsAConfigurationFileAndItsDirectory() throws IOException {
+        assertThat(recordSyncedPaths(
+                        () -> ConfigFile.write(directory.resolve("member.toml"), Map.of("member_index", 1))))
+                .hasSize(2)
+                .endsWith(directory);
+    }
+
+    @Test
+    void syncsTheEntryOfEachNewDirectory() throws IOException {
+        assertThat(recordSyncedPaths(() -> TextFiles.createDirectories(directory.resolve("member/keys"))))
+                .containsExactly(directory, directory.resolve("member"));
     }
 
     private List<Path> recordSyncedPaths(Runnable action) throws IOException {

@@ -2,6 +2,7 @@ package org.nauset.validator.config;
 
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.function.Function;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -28,13 +29,9 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
     ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex) {
         GenesisMember member = genesis.members().get(validatorIndex);
         return new ValidatorCredentials(
-                loadKey(validatorKeyFile, Ed25519Keys::createSigningKey, member.validatorPublicKey(), validatorIndex),
-                loadKey(beaconShareFile, BlsKeys::createSigningKey, member.beaconSharePublicKey(), validatorIndex),
-                loadKey(
-                        checkpointShareFile,
-                        BlsKeys::createSigningKey,
-                        member.checkpointSharePublicKey(),
-                        validatorIndex),
+                loadValidatorKey(genesis, validatorIndex),
+                loadShare(beaconShareFile, member.beaconSharePublicKey(), validatorIndex),
+                loadShare(checkpointShareFile, member.checkpointSharePublicKey(), validatorIndex),
                 loadTlsIdentity(genesis, validatorIndex));
     }
 
@@ -49,14 +46,36 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
         return path;
     }
 
-    private static SigningKey loadKey(
-            Path file, Function<byte[], SigningKey> keyDecoder, Bytes expectedPublicKey, int validatorIndex) {
-        SigningKey key;
+    private SigningKey loadValidatorKey(Genesis genesis, int validatorIndex) {
+        SigningKey key = readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
+        List<Bytes> publicKeys = genesis.members().stream()
+                .map(GenesisMember::validatorPublicKey)
+                .toList();
+        int keyIndex = publicKeys.indexOf(Bytes.wrap(key.getPublicKey()));
+        if (keyIndex < 0) {
+            throw new ConfigException(
+                    validatorKeyFile,
+                    "no validator in genesis_file with clusterId=%s has this key, so the genesis file or the key belongs to another cluster"
+                            .formatted(genesis.computeSigningContext().clusterId()));
+        } else if (keyIndex != validatorIndex) {
+            throw new ConfigException(
+                    validatorKeyFile,
+                    "genesis_file lists this key at index %d; expected the key for validator_index=%d"
+                            .formatted(keyIndex, validatorIndex));
+        }
+        return key;
+    }
+
+    private static SigningKey readKey(Path file, Function<byte[], SigningKey> keyDecoder) {
         try {
-            key = keyDecoder.apply(SecretKeyFile.read(file));
+            return keyDecoder.apply(SecretKeyFile.read(file));
         } catch (IllegalArgumentException exception) {
             throw new ConfigException(file, "invalid secret key: " + exception.getMessage(), exception);
         }
+    }
+
+    private static SigningKey loadShare(Path file, Bytes expectedPublicKey, int validatorIndex) {
+        SigningKey key = readKey(file, BlsKeys::createSigningKey);
         Bytes publicKey = Bytes.wrap(key.getPublicKey());
         if (!publicKey.equals(expectedPublicKey)) {
             throw new ConfigException(

@@ -32,7 +32,13 @@ public record ValidatorConfig(
     public static ValidatorConfig read(Path file) {
         ConfigFile config = ConfigFile.read(file);
         Genesis genesis = GenesisFile.read(config.getPath("genesis_file"));
-        int validatorIndex = config.getInt("validator_index", 0, genesis.getValidatorCount() - 1);
+        int validatorIndex = config.getInt("validator_index", 0, Genesis.MAX_VALIDATOR_COUNT - 1);
+        if (validatorIndex >= genesis.getValidatorCount()) {
+            throw config.createError(
+                    "validator_index",
+                    "has value=%d; expected 0 to %d, unless genesis_file belongs to another cluster"
+                            .formatted(validatorIndex, genesis.getValidatorCount() - 1));
+        }
         NetworkConfig network = NetworkConfig.read(config, genesis, validatorIndex);
         StorageConfig storage = StorageConfig.read(config);
         ThreadCounts threadCounts =

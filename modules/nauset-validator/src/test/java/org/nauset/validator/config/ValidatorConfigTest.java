@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -71,6 +74,30 @@ class ValidatorConfigTest {
         assertThatThrownBy(() -> readConfig(extraToml))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void namesAnotherClustersGenesisFile() throws IOException {
+        Path file = TestConfigFiles.writeValidator(directory, CLUSTER, 1, "");
+        GenesisFile.write(
+                directory.resolve("genesis.json"),
+                DealtCluster.dealLocalCluster(4, 1, new Random(2)).genesis());
+
+        assertThatThrownBy(() -> ValidatorConfig.read(file)).hasMessageContaining("belongs to another cluster");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"validator.key", "beacon-share.key", "checkpoint-share.key", "tls.pem"})
+    void refusesAKeyFileThatOthersCanRead(String fileName) throws IOException {
+        Path file = TestConfigFiles.writeValidator(directory, CLUSTER, 1, "");
+        Path keyFile = directory.resolve("keys").resolve(fileName);
+
+        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("r--r-----"));
+        assertThat(ValidatorConfig.read(file).validatorIndex()).isOne();
+
+        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> ValidatorConfig.read(file))
+                .hasMessageContainingAll(fileName, "permissions=rw-r--r--", "chmod 600");
     }
 
     private ValidatorConfig readConfig(String extraToml) throws IOException {

@@ -6,7 +6,8 @@ public enum DealerStatus {
     NO_DEALING("no signed dealing"),
     CONFLICTING_DEALINGS("conflicting dealings"),
     MALFORMED_DEALING("malformed dealing"),
-    INVALID_SHARES("invalid shares, proven by a complaint");
+    INVALID_SHARES("invalid shares, proven by a complaint"),
+    DEGENERATE_SUM("with its dealing, a member's summed share is zero or a duplicate");
 
     private final String description;
 

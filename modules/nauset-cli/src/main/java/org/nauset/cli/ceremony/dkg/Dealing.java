@@ -25,8 +25,15 @@ public record Dealing(
 
     /** The polynomials are not kept: the dealer decrypts its own shares like any recipient. */
     public static Dealing generateDealing(Roster roster, int dealerIndex, Random random) {
-        SecretPolynomial beacon = SecretPolynomial.generatePolynomial(roster.getBeaconThreshold(), random);
-        SecretPolynomial checkpoint = SecretPolynomial.generatePolynomial(roster.getQuorumSize(), random);
+        return createDealing(
+                roster,
+                dealerIndex,
+                SecretPolynomial.generatePolynomial(roster.getBeaconThreshold(), random),
+                SecretPolynomial.generatePolynomial(roster.getQuorumSize(), random));
+    }
+
+    public static Dealing createDealing(
+            Roster roster, int dealerIndex, SecretPolynomial beacon, SecretPolynomial checkpoint) {
         byte[] proofMessage = roster.createContextMessage(dealerIndex);
         return new Dealing(
                 Bytes.wrap(beacon.computeCommitment().encodeCommitment()),

@@ -6,7 +6,7 @@ import org.nauset.protocol.encoding.Bytes;
 
 /**
  * A member's decryption keys for some dealings, with which anyone can check the shares that it received. An honest
- * member discloses a key only for a dealer that has provably cheated. The content of a complaint or a repair document.
+ * member discloses a key only for a dealer that is proven faulty. The content of a complaint or a repair document.
  */
 public record Disclosure(List<DisclosedKey> keys) {
     public record DisclosedKey(Bytes dealingDigest, Bytes decryptionKey) {}

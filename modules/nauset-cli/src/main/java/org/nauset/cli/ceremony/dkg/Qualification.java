@@ -1,5 +1,7 @@
 package org.nauset.cli.ceremony.dkg;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +63,35 @@ public final class Qualification {
                     .filter(dealing -> !VerifiedDealing.isSumInSubgroup(List.of(dealing)))
                     .forEach(dealing -> excludeMalformed(dealing.getDealerIndex(), "a commitment is outside G2"));
         }
+    }
+
+    /**
+     * A late dealer can choose the summed shares of the faulty members, and so make one zero or a duplicate. Its dealing
+     * looks like any other, but the sums become pseudorandom without any one dealing. The 2f faulty shares can spoil at
+     * most 2f sets of dealings, and a faulty dealer makes at least q + 1, so one exclusion suffices and leaves a quorum.
+     */
+    public void excludeDegenerateSums() {
+        List<VerifiedDealing> candidates = new ArrayList<>(getDealings());
+        if (candidates.size() < roster.getQuorumSize()) {
+            return;
+        }
+        Set<Integer> holders = VerifiedDealing.findDegenerateShareHolders(roster, candidates);
+        if (holders.isEmpty()) {
+            return;
+        }
+        holders.forEach(index -> findings.accept(roster.getName(index)
+                + " has a summed share that is zero or a duplicate; it or another dealer chose that value"));
+        candidates.sort(Comparator.comparing(dealing -> !holders.contains(dealing.getDealerIndex())));
+        for (VerifiedDealing candidate : candidates) {
+            List<VerifiedDealing> others = new ArrayList<>(candidates);
+            others.remove(candidate);
+            if (VerifiedDealing.findDegenerateShareHolders(roster, others).isEmpty()) {
+                excludeDealer(candidate.getDealerIndex(), DealerStatus.DEGENERATE_SUM);
+                return;
+            }
+        }
+        throw new IllegalArgumentException(
+                "the exclusion of no single dealer gives valid shares; let the absent members run `verify`, and repeat");
     }
 
     /** The decision on each dealer, by index. */

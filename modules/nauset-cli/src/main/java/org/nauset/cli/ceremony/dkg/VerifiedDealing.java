@@ -1,9 +1,15 @@
 package org.nauset.cli.ceremony.dkg;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.crypto.PolynomialCommitment;
@@ -46,6 +52,21 @@ public final class VerifiedDealing {
                 index -> Bytes.wrap(checkpoint.computeSharePublicKey(index)),
                 Bytes.wrap(beacon.getPublicKey()),
                 Bytes.wrap(checkpoint.getPublicKey()));
+    }
+
+    /** Returns the members whose summed share is zero or equals another key, which no genesis file may contain. */
+    static SortedSet<Integer> findDegenerateShareHolders(Roster roster, Collection<VerifiedDealing> dealings) {
+        Genesis genesis = computeGenesis(roster, dealings);
+        List<List<Bytes>> shareKeys = genesis.members().stream()
+                .map(member -> List.of(member.beaconSharePublicKey(), member.checkpointSharePublicKey()))
+                .toList();
+        Multiset<Bytes> keys = HashMultiset.create(List.of(genesis.beaconPublicKey(), genesis.checkpointPublicKey()));
+        shareKeys.forEach(keys::addAll);
+        return IntStream.range(0, shareKeys.size())
+                .filter(index -> shareKeys.get(index).stream()
+                        .anyMatch(key -> keys.count(key) > 1 || !BlsKeys.isCompressedFinitePoint(key.toByteArray())))
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns whether the summed commitments of one or more dealings lie in G2. */

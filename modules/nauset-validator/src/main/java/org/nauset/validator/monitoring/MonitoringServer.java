@@ -1,39 +1,57 @@
 package org.nauset.validator.monitoring;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.net.HttpURLConnection;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.validator.peer.ConnectionLimiter;
+import org.nauset.validator.peer.SocketTransport;
 
-/** Serves /metrics, /livez and /readyz over plain HTTP. */
+/** Serves /metrics, /livez and /readyz over plain HTTP, one request per connection. No thread waits for a client. */
 public final class MonitoringServer implements AutoCloseable {
+    private static final int MAX_CONNECTION_COUNT = 64;
+    public static final int MAX_DESCRIPTOR_COUNT = ConnectionLimiter.computeMaxDescriptorCount(MAX_CONNECTION_COUNT);
+
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(20);
+
     private static final String TEXT_TYPE = "text/plain; charset=utf-8";
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
-    /** A scraper and two probes at once. */
-    private static final int THREAD_COUNT = 3;
 
     /** The result of a health check; detail is the body of the response. */
     public record Health(boolean isHealthy, String detail) {}
 
-    static {
-        // The server reads its limits from these properties once, and has none by default.
-        System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "64");
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "10");
-    }
-
     private final Supplier<String> metricsText;
     private final Supplier<Health> livenessCheck;
     private final Supplier<Health> readinessCheck;
-    private final ExecutorService executor;
-    private final HttpServer server;
+    private final EventLoopGroup eventLoops;
+
+    /** Formats metrics, so that scrapes do not delay probes. A request that its full queue discards times out. */
+    private final ExecutorService scrapeExecutor;
 
     /** @throws ConfigException if address cannot be bound */
     public MonitoringServer(
@@ -45,54 +63,90 @@ public final class MonitoringServer implements AutoCloseable {
         this.metricsText = metricsText;
         this.livenessCheck = livenessCheck;
         this.readinessCheck = readinessCheck;
+        eventLoops = SocketTransport.createEventLoops(1, threadFactory);
+        scrapeExecutor = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_CONNECTION_COUNT),
+                threadFactory,
+                new ThreadPoolExecutor.DiscardOldestPolicy());
         try {
-            server = HttpServer.create(address.resolveAddress(), 0);
-        } catch (IOException exception) {
-            throw new ConfigException("cannot listen on metrics_listen_address=%s: %s".formatted(address, exception));
+            SocketTransport.bindAddress(
+                    "metrics_listen_address",
+                    address,
+                    eventLoops,
+                    new ConnectionLimiter(MAX_CONNECTION_COUNT, CONNECTION_TIMEOUT),
+                    this::configureChannel);
+        } catch (ConfigException exception) {
+            close();
+            throw exception;
         }
-        executor = Executors.newFixedThreadPool(THREAD_COUNT, threadFactory);
-        server.setExecutor(executor);
-        server.createContext("/", this::handleRequest);
-        server.start();
     }
 
     @Override
     public void close() {
-        server.stop(0);
-        executor.shutdownNow();
+        MoreExecutors.shutdownAndAwaitTermination(scrapeExecutor, Duration.ofSeconds(1));
+        SocketTransport.stopEventLoops(eventLoops);
     }
 
-    private void handleRequest(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            if (!exchange.getRequestMethod().equals("GET")) {
-                exchange.getResponseHeaders().set("Allow", "GET");
-                exchange.sendResponseHeaders(HttpURLConnection.HTTP_BAD_METHOD, -1);
-                return;
-            }
-            switch (exchange.getRequestURI().getPath()) {
-                case "/metrics" -> sendText(exchange, HttpURLConnection.HTTP_OK, METRICS_TYPE, metricsText.get());
-                case "/livez" -> sendHealth(exchange, livenessCheck.get());
-                case "/readyz" -> sendHealth(exchange, readinessCheck.get());
+    private void configureChannel(Channel channel) {
+        // A client such as nc closes its output before it reads the response.
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
+    }
+
+    private void answerRequest(Channel channel, HttpRequest request) {
+        if (request.decoderResult().isFailure()) {
+            sendText(channel, HttpResponseStatus.BAD_REQUEST, TEXT_TYPE, "expected an HTTP/1.1 request\n");
+        } else if (!request.method().equals(HttpMethod.GET)) {
+            sendText(channel, HttpResponseStatus.METHOD_NOT_ALLOWED, TEXT_TYPE, "expected GET\n");
+        } else {
+            switch (Objects.toString(URI.create(request.uri()).getPath())) {
+                case "/metrics" ->
+                    scrapeExecutor.execute(
+                            () -> sendText(channel, HttpResponseStatus.OK, METRICS_TYPE, metricsText.get()));
+                case "/livez" -> sendHealth(channel, livenessCheck.get());
+                case "/readyz" -> sendHealth(channel, readinessCheck.get());
                 default ->
                     sendText(
-                            exchange,
-                            HttpURLConnection.HTTP_NOT_FOUND,
-                            TEXT_TYPE,
-                            "expected /metrics, /livez or /readyz\n");
+                            channel, HttpResponseStatus.NOT_FOUND, TEXT_TYPE, "expected /metrics, /livez or /readyz\n");
             }
         }
     }
 
-    private static void sendHealth(HttpExchange exchange, Health health) throws IOException {
-        int statusCode = health.isHealthy() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
-        sendText(exchange, statusCode, TEXT_TYPE, health.detail() + "\n");
+    private static void sendHealth(Channel channel, Health health) {
+        HttpResponseStatus status = health.isHealthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE;
+        sendText(channel, status, TEXT_TYPE, health.detail() + "\n");
     }
 
-    private static void sendText(HttpExchange exchange, int statusCode, String contentType, String text)
-            throws IOException {
+    private static void sendText(Channel channel, HttpResponseStatus status, String contentType, String text) {
         byte[] body = text.getBytes(StandardCharsets.UTF_8);
-        exchange.getResponseHeaders().set("Content-Type", contentType);
-        exchange.sendResponseHeaders(statusCode, body.length);
-        exchange.getResponseBody().write(body);
+        HttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .set(HttpHeaderNames.ALLOW, HttpMethod.GET)
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        var _ = channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
+        private boolean hasRequest;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+            if (!hasRequest) {
+                hasRequest = true;
+                answerRequest(context.channel(), request);
+            }
+        }
+
+        /** A client's reset or malformed URI is not logged, because anyone could then fill the log. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            var _ = context.close();
+        }
     }
 }

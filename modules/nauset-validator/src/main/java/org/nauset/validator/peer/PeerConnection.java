@@ -13,10 +13,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerVersion;
@@ -51,7 +49,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** Null if the peer dialed. */
     private final @Nullable PeerLink dialingLink;
 
-    private final Consumer<PeerConnection> onEstablished;
+    private final Runnable onEstablished;
     private final FrameReader reader = new FrameReader(this::getMaxFrameBytes);
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable Channel channel;
@@ -61,7 +59,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private boolean hasNewInput;
     private boolean isResumeScheduled;
 
-    PeerConnection(ConnectionContext context, @Nullable PeerLink dialingLink, Consumer<PeerConnection> onEstablished) {
+    PeerConnection(ConnectionContext context, @Nullable PeerLink dialingLink, Runnable onEstablished) {
         this.context = context;
         this.dialingLink = dialingLink;
         this.onEstablished = onEstablished;
@@ -97,19 +95,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     void closeConnection(String reason) {
         Channel current = closeReason.compareAndSet(null, reason) ? channel : null;
         if (current != null) {
-            // Bypasses SslHandler, which would wait for a stalled peer to accept its close_notify.
-            executeTask(() -> {
-                ChannelHandlerContext socketContext = current.pipeline().firstContext();
-                if (socketContext != null) {
-                    socketContext.close();
-                }
-            });
+            SocketTransport.closeSocket(current);
         }
     }
 
     /** Thread-safe. */
     void requestReadUpdate() {
-        executeTask(this::updateReading);
+        SocketTransport.executeTask(getChannel(), this::updateReading);
     }
 
     /** Reports the end of the connection, or of the attempt to dial it, to its link. */
@@ -214,7 +206,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
         session = new Session(link, new FrameWriter(getChannel(), link.sendQueue, link.statistics));
         hasNewInput = true;
-        onEstablished.accept(this);
+        onEstablished.run();
         if (dialingLink == null) {
             writeHello(link.lane);
         }
@@ -305,15 +297,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     private Channel getChannel() {
         return Objects.requireNonNull(channel);
-    }
-
-    private void executeTask(Runnable task) {
-        try {
-            getEventLoop().execute(task);
-        } catch (RejectedExecutionException exception) {
-            // The event loop has shut down, which closed the channel.
-            closeReason.compareAndSet(null, "the transport is closed");
-        }
     }
 
     /** Precedes SslHandler, so that it counts the bytes of incomplete, empty and padded TLS records too. */

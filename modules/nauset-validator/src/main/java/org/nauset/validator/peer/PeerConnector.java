@@ -2,24 +2,22 @@ package org.nauset.validator.peer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
@@ -31,7 +29,7 @@ final class PeerConnector implements AutoCloseable {
     /** Allows one retransmitted SYN. A fresh attempt then avoids the kernel's exponential backoff. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1800;
     /** Two round trips, with slack for a cold process that has a handshake with every peer at once. */
-    private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
     private static final int SPARE_CONNECTION_COUNT = 32;
     private static final int READ_BUFFER_BYTES = 64 << 10;
@@ -46,13 +44,19 @@ final class PeerConnector implements AutoCloseable {
     private final ExecutorService resolverExecutor;
 
     private final PeerTls tls;
-    /** Accepted connections that no link has adopted yet, oldest first. */
-    private final LinkedHashSet<PeerConnection> unauthenticatedConnections = new LinkedHashSet<>();
+    /** Holds the accepted connections that no link has adopted yet. */
+    private final ConnectionLimiter limiter;
+
+    /** By peer index, the count of failed dials, which selects one of the addresses of its host name for both lanes. */
+    private final AtomicIntegerArray addressCursors;
 
     PeerConnector(
             TransportSettings settings, ConnectionContext context, Function<String, ThreadFactory> threadFactories) {
         this.settings = settings;
         this.context = context;
+        int validatorCount = settings.genesis().getValidatorCount();
+        this.limiter = new ConnectionLimiter(computeMaxUnauthenticatedCount(validatorCount), HANDSHAKE_TIMEOUT);
+        this.addressCursors = new AtomicIntegerArray(validatorCount);
         this.handshakeExecutor = Executors.newSingleThreadExecutor(threadFactories.apply("handshake"));
         this.resolverExecutor = Executors.newCachedThreadPool(threadFactories.apply("resolver"));
         this.tls = new PeerTls(
@@ -62,46 +66,44 @@ final class PeerConnector implements AutoCloseable {
         this.eventLoops = SocketTransport.createEventLoops(settings.threadCount(), threadFactories.apply("peer"));
     }
 
+    /** Admits both lanes of every peer at once. A flood that evicts their handshakes leaves this validator's own dials. */
+    static int computeMaxUnauthenticatedCount(int validatorCount) {
+        return 2 * validatorCount + SPARE_CONNECTION_COUNT;
+    }
+
     /** @throws ConfigException if the listen address cannot be bound */
     void listenForPeers() {
-        ChannelFuture result = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(SocketTransport.getServerChannelType())
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(this::acceptChannel))
-                .bind(settings.listenAddress().resolveAddress())
-                .awaitUninterruptibly();
-        if (!result.isSuccess()) {
-            throw new ConfigException(
-                    "cannot listen on peer_listen_address=%s: %s".formatted(settings.listenAddress(), result.cause()));
-        }
+        SocketTransport.bindAddress(
+                "peer_listen_address",
+                settings.listenAddress(),
+                eventLoops,
+                limiter,
+                channel -> configureChannel(
+                        channel, new PeerConnection(context, null, () -> limiter.releaseChannel(channel))));
     }
 
     /** Starts an attempt, which ends in the link's adoptConnection or handleConnectionClosed. */
     PeerConnection dialPeer(PeerLink link) {
-        PeerConnection connection = new PeerConnection(context, link, ignored -> {});
-        NetworkAddress address = settings.peerAddresses().get(link.peerIndex);
+        PeerConnection connection = new PeerConnection(context, link, () -> {});
+        NetworkAddress address = getPeerAddress(link.peerIndex);
         resolverExecutor.execute(() -> {
-            InetSocketAddress socketAddress = address.resolveAddress();
-            if (socketAddress.isUnresolved()) {
+            try {
+                InetAddress[] hostAddresses = InetAddress.getAllByName(address.host());
+                int cursor = addressCursors.get(link.peerIndex);
+                connectChannel(
+                        connection,
+                        new InetSocketAddress(
+                                hostAddresses[Math.floorMod(cursor, hostAddresses.length)], address.port()),
+                        () -> addressCursors.compareAndSet(link.peerIndex, cursor, cursor + 1));
+            } catch (UnknownHostException exception) {
                 connection.reportClosed("cannot resolve host=" + address.host());
-                return;
             }
-            ChannelFuture result = new Bootstrap()
-                    .group(eventLoops)
-                    .channel(SocketTransport.getChannelType())
-                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                    // Keeps the ephemeral port of this socket from blocking a local validator that restarts.
-                    .option(ChannelOption.SO_REUSEADDR, true)
-                    .handler(createInitializer(channel -> configureChannel(channel, connection)))
-                    .connect(socketAddress);
-            result.addListener(ignored -> {
-                if (!result.isSuccess()) {
-                    connection.reportClosed(result.cause().toString());
-                }
-            });
         });
         return connection;
+    }
+
+    NetworkAddress getPeerAddress(int peerIndex) {
+        return settings.peerAddresses().get(peerIndex);
     }
 
     void scheduleTask(Runnable task, long delayMillis) {
@@ -127,9 +129,7 @@ final class PeerConnector implements AutoCloseable {
     }
 
     int getUnauthenticatedCount() {
-        synchronized (unauthenticatedConnections) {
-            return unauthenticatedConnections.size();
-        }
+        return limiter.getConnectionCount();
     }
 
     /** The links must be closed first, so that none dials again. */
@@ -142,26 +142,39 @@ final class PeerConnector implements AutoCloseable {
         handshakeExecutor.shutdown();
     }
 
-    /**
-     * The limit admits both lanes of every peer at once. It evicts the oldest connection, so that idle connections
-     * cannot lock peers out; a flood that evicts their handshakes still leaves this validator's own dials.
-     */
-    private void acceptChannel(Channel channel) {
-        PeerConnection connection = new PeerConnection(context, null, this::removeUnauthenticated);
-        synchronized (unauthenticatedConnections) {
-            if (unauthenticatedConnections.size()
-                    >= 2 * settings.genesis().getValidatorCount() + SPARE_CONNECTION_COUNT) {
-                unauthenticatedConnections.removeFirst().closeConnection("too many unauthenticated connections");
+    /** Runs onFailure also after a failed handshake, because another server may answer at a stale address. */
+    private void connectChannel(PeerConnection connection, InetSocketAddress address, Runnable onFailure) {
+        ChannelFuture result = new Bootstrap()
+                .group(eventLoops)
+                .channel(SocketTransport.getChannelType())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                // Keeps the ephemeral port of this socket from blocking a local validator that restarts.
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(SocketTransport.createInitializer(channel -> {
+                    watchHandshake(channel, connection, onFailure);
+                    configureChannel(channel, connection);
+                }))
+                .connect(address);
+        result.addListener(ignored -> {
+            if (!result.isSuccess()) {
+                connection.reportClosed(result.cause().toString());
             }
-            unauthenticatedConnections.add(connection);
-        }
-        configureChannel(channel, connection);
+        });
     }
 
-    private void removeUnauthenticated(PeerConnection connection) {
-        synchronized (unauthenticatedConnections) {
-            unauthenticatedConnections.remove(connection);
-        }
+    private static void watchHandshake(Channel channel, PeerConnection connection, Runnable onFailure) {
+        Runnable onTimeout = () -> {
+            if (!connection.isEstablished()) {
+                connection.closeConnection("the handshake exceeded timeoutMillis=" + HANDSHAKE_TIMEOUT.toMillis());
+            }
+        };
+        Future<?> timer = channel.eventLoop().schedule(onTimeout, HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(ignored -> {
+            timer.cancel(false);
+            if (!connection.isEstablished()) {
+                onFailure.run();
+            }
+        });
     }
 
     /** Socket buffer sizes are left unset: the kernel then grows them to the bandwidth-delay product. */
@@ -170,30 +183,7 @@ final class PeerConnector implements AutoCloseable {
         channel.config()
                 .setRecvByteBufAllocator(
                         new FixedRecvByteBufAllocator(READ_BUFFER_BYTES).maxMessagesPerRead(MAX_READS_PER_TURN));
-        Future<?> timeout = channel.eventLoop()
-                .schedule(
-                        () -> {
-                            if (!connection.isEstablished()) {
-                                connection.closeConnection(
-                                        "the handshake exceeded timeoutMillis=" + HANDSHAKE_TIMEOUT_MILLIS);
-                            }
-                        },
-                        HANDSHAKE_TIMEOUT_MILLIS,
-                        TimeUnit.MILLISECONDS);
-        channel.closeFuture().addListener(ignored -> {
-            timeout.cancel(false);
-            removeUnauthenticated(connection);
-            connection.reportClosed("the connection was closed");
-        });
+        channel.closeFuture().addListener(ignored -> connection.reportClosed("the connection was closed"));
         connection.attachChannel(channel, tls.createHandler(channel, connection.isDialed()));
-    }
-
-    private static ChannelHandler createInitializer(Consumer<Channel> initializer) {
-        return new ChannelInitializer<Channel>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                initializer.accept(channel);
-            }
-        };
     }
 }

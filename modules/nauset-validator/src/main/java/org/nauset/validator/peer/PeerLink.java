@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One lane to one peer: its queues and limits, which outlive connections, and the choice of its connection.
@@ -54,6 +55,11 @@ final class PeerLink {
     private long backoffMillis = MIN_REDIAL_DELAY_MILLIS;
     private boolean isRedialScheduled;
     private boolean isLossLogged;
+
+    /** Since the last established connection. */
+    private long dialFailureCount;
+
+    private long dialFailureLoggedNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
     private volatile boolean isClosed;
 
     PeerLink(
@@ -153,11 +159,12 @@ final class PeerLink {
         peerVersion = candidate.getPeerVersion();
         connection = candidate;
         connectedNanos = nowNanos;
+        dialFailureCount = 0;
         if (previous != null) {
             previous.closeConnection("a newer connection replaced it");
         } else if (isLossLogged) {
             isLossLogged = false;
-            LOGGER.info("Reconnected to peerIndex={}", peerIndex);
+            LOGGER.info("Connected to peerIndex={} on lane={}", peerIndex, lane);
         }
         if (lane == Lane.LIVE) {
             statistics.connectionCount.increment();
@@ -178,7 +185,9 @@ final class PeerLink {
             }
         } else if (closed == dialedConnection) {
             dialedConnection = null;
-            LOGGER.debug("Cannot connect to peerIndex={} on lane={}: {}", peerIndex, lane, reason);
+            if (connection == null && !isClosed) {
+                logDialFailure(reason);
+            }
         } else {
             return;
         }
@@ -205,6 +214,25 @@ final class PeerLink {
         if (dialedConnection != null) {
             dialedConnection.closeConnection(reason);
         }
+    }
+
+    /** A failure is normal while peers start, so it becomes a warning only if it lasts. */
+    private void logDialFailure(String reason) {
+        Level level = Level.DEBUG;
+        if (System.nanoTime() - dialFailureLoggedNanos >= WARNING_INTERVAL_NANOS) {
+            dialFailureLoggedNanos = System.nanoTime();
+            isLossLogged = true;
+            level = dialFailureCount == 0 ? Level.INFO : Level.WARN;
+        }
+        dialFailureCount++;
+        LOGGER.atLevel(level)
+                .log(
+                        "Cannot connect to peerIndex={} at address={} on lane={}, failureCount={}: {}",
+                        peerIndex,
+                        connector.getPeerAddress(peerIndex),
+                        lane,
+                        dialFailureCount,
+                        reason);
     }
 
     private boolean isPreferred(PeerConnection candidate) {

@@ -69,6 +69,13 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         addLane(Lane.BULK, LaneLimits.computeForBulkLane(), bulkInbox, statistics);
     }
 
+    /** Each link has at most a connection and a dial. */
+    public static int computeMaxDescriptorCount(int validatorCount) {
+        return 2 * Lane.values().length * validatorCount
+                + ConnectionLimiter.computeMaxDescriptorCount(
+                        PeerConnector.computeMaxUnauthenticatedCount(validatorCount));
+    }
+
     /**
      * Listens, and dials every peer that is not muted.
      *

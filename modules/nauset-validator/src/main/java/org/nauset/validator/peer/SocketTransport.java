@@ -1,6 +1,12 @@
 package org.nauset.validator.peer;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -11,8 +17,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.NetworkAddress;
 
 /** Netty's epoll transport on Linux, and its NIO transport on development machines with other systems. */
 public final class SocketTransport {
@@ -40,5 +50,56 @@ public final class SocketTransport {
 
     static Class<? extends Channel> getChannelType() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /**
+     * Accepts connections until the event loops stop.
+     *
+     * @throws ConfigException if address, the value of configKey, cannot be bound
+     */
+    public static void bindAddress(
+            String configKey,
+            NetworkAddress address,
+            EventLoopGroup eventLoops,
+            ConnectionLimiter limiter,
+            Consumer<Channel> initializer) {
+        ChannelFuture result = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(limiter)
+                .childHandler(createInitializer(initializer))
+                .bind(address.resolveAddress())
+                .awaitUninterruptibly();
+        if (!result.isSuccess()) {
+            throw new ConfigException("cannot listen on %s=%s: %s".formatted(configKey, address, result.cause()));
+        }
+    }
+
+    static ChannelHandler createInitializer(Consumer<Channel> initializer) {
+        return new ChannelInitializer<Channel>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                initializer.accept(channel);
+            }
+        };
+    }
+
+    /** Bypasses the channel's handlers: SslHandler would wait for a stalled peer to accept its close_notify. */
+    static void closeSocket(Channel channel) {
+        executeTask(channel, () -> {
+            ChannelHandlerContext socketContext = channel.pipeline().firstContext();
+            if (socketContext != null) {
+                var _ = socketContext.close();
+            }
+        });
+    }
+
+    static void executeTask(Channel channel, Runnable task) {
+        try {
+            channel.eventLoop().execute(task);
+        } catch (RejectedExecutionException exception) {
+            // The event loop has shut down, which closed the channel.
+        }
     }
 }

@@ -1,6 +1,9 @@
 package org.nauset.validator.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import org.nauset.validator.api.ServiceStatus;
@@ -46,6 +49,9 @@ public final class Validator implements AutoCloseable {
     public static int run(ValidatorConfig config, ValidatorExtensions extensions) {
         Termination termination = new Termination(config.validatorIndex());
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> termination.reportFailure(failure));
+        AsyncOutputStream standardError =
+                new AsyncOutputStream(System.err, new ThreadPools(termination::reportFailure));
+        System.setErr(new PrintStream(standardError, false, System.err.charset()));
         Thread lifecycleThread = Thread.ofPlatform()
                 .name("nauset-lifecycle")
                 .daemon()
@@ -59,6 +65,7 @@ public final class Validator implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             termination.requestStop();
             Uninterruptibles.joinUninterruptibly(lifecycleThread, SHUTDOWN_TIMEOUT);
+            standardError.close();
         }));
         return termination.waitForOutcome().isPresent() ? 1 : 0;
     }
@@ -89,6 +96,7 @@ public final class Validator implements AutoCloseable {
                 config.validatorIndex(),
                 SoftwareVersion.VERSION,
                 Runtime.getRuntime().maxMemory());
+        reportMissingData(config);
         ResourceStack resources = new ResourceStack();
         try {
             StatusPublisher publisher =
@@ -107,6 +115,21 @@ public final class Validator implements AutoCloseable {
             Throwable cause = termination.waitForOutcome().orElse(exception);
             throw new IllegalStateException(
                     "validatorIndex=%d cannot start: %s".formatted(config.validatorIndex(), cause.getMessage()), cause);
+        }
+    }
+
+    private static void reportMissingData(ValidatorConfig config) {
+        Path directory = config.storage().dataDirectory();
+        // A new ext4 volume has one entry.
+        String[] fileNames = directory.toFile().list((parent, name) -> !name.equals("lost+found"));
+        if (fileNames == null ? Files.notExists(directory) : fileNames.length == 0) {
+            LOGGER.warn(
+                    "data_directory={} is missing or empty, so this validator treats its disk as lost and signs nothing"
+                            + " until quorumSize={} other validators answer. A new cluster cannot start that way: if this"
+                            + " validator has never been active, stop it and replace the directory with the data/ that"
+                            + " `nauset ceremony install` wrote",
+                    directory,
+                    config.genesis().getQuorumSize());
         }
     }
 }

@@ -52,6 +52,7 @@ class MonitoringTest {
             }
             assertThat(metricsText)
                     .contains("nauset_finality_latency_seconds_bucket{le=\"3.0\"}")
+                    .containsPattern("nauset_software_version\\{version=\"\\d+\\.\\d+\\.\\d+\"} 1")
                     .contains("nauset_refusals_total{code=\"overloaded\"}")
                     .contains("nauset_thread_cpu_seconds_total{pool=\"consensus\"}")
                     .containsPattern("nauset_fsync_duration_seconds_count [1-9]")

@@ -2,6 +2,8 @@ package org.nauset.validator.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -10,18 +12,27 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.validator.config.SoftwareVersion;
 import org.nauset.validator.config.ValidatorConfig;
 
 /** Runs validator 0 as a process of its own, beside three validators in the test JVM. */
 @Timeout(180)
 class ValidatorProcessTest {
+    @TempDir
+    private Path directory;
+
     private InProcessCluster cluster;
     private Process process;
     private Path logFile;
@@ -39,10 +50,111 @@ class ValidatorProcessTest {
     }
 
     @BeforeEach
-    void startCluster(@TempDir Path directory) throws IOException {
+    void createCluster() throws IOException {
         cluster = new InProcessCluster(directory);
         logFile = directory.resolve("validator.log");
         triggerFile = directory.resolve("trigger");
+    }
+
+    @AfterEach
+    void stopCluster() throws InterruptedException {
+        process.destroyForcibly().waitFor();
+        cluster.close();
+    }
+
+    @Test
+    void sigtermStopsWithoutAWarningAndReleasesTheStore() throws IOException, InterruptedException {
+        startCluster(createProcessBuilder());
+
+        process.destroy();
+
+        assertThat(process.waitFor()).isEqualTo(143);
+        assertThat(readLog())
+                .contains("softwareVersion=" + SoftwareVersion.VERSION, "has stopped")
+                .doesNotContain("WARN", "ERROR");
+        cluster.startValidators(0);
+        cluster.waitUntilReady();
+    }
+
+    @Test
+    void failedFsyncExitsWithOneError() throws IOException, InterruptedException {
+        startCluster(createProcessBuilder());
+
+        Files.createFile(triggerFile);
+
+        assertThat(process.waitFor()).isOne();
+        assertThat(readLog().lines().filter(line -> line.contains("ERROR")))
+                .singleElement()
+                .asString()
+                .contains("validatorIndex=0 stops", "No space left on device");
+    }
+
+    @Test
+    void servesAndStopsWhileStandardErrorIsBlocked() throws IOException, InterruptedException {
+        // The shell fills the pipe, which nobody reads. Its background job ends when the pipe is closed.
+        process = prependShellCommand("head -c 2000000 /dev/zero &")
+                .redirectOutput(ProcessBuilder.Redirect.PIPE)
+                .start();
+        cluster.startValidators(1, 2);
+
+        cluster.waitUntilReady();
+        finalizeInstruction();
+
+        process.toHandle().destroy();
+        assertThat(process.waitFor()).isEqualTo(143);
+    }
+
+    @Test
+    void dialsEveryAddressOfANameAndLogsTheFailure() throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 peer.test\n127.0.0.1 peer.test\n");
+        // The peers do not know this listen address, so only the dials of the process can succeed.
+        StringBuilder settings =
+                new StringBuilder("peer_listen_address = \"%s\"\n".formatted(TestSupport.findFreeAddress()));
+        for (int index = 1; index < InProcessCluster.VALIDATOR_COUNT; index++) {
+            int port = cluster.getConfig(index).network().peerListenAddress().port();
+            settings.append("peer_addresses.%d = \"peer.test:%d\"\n".formatted(index, port));
+        }
+        Files.writeString(cluster.getConfigFile(0), settings, StandardOpenOption.APPEND);
+
+        startCluster(createProcessBuilder("-Djdk.net.hosts.file=" + hostsFile));
+
+        assertThat(readLog()).contains("Cannot connect to peerIndex=1 at address=peer.test:");
+    }
+
+    @Test
+    void namesAMissingDataDirectory() throws IOException {
+        MoreFiles.deleteRecursively(
+                cluster.getConfig(0).storage().dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+
+        process = createProcessBuilder().start();
+
+        TestSupport.waitUntil("the process listens", () -> readLog().contains("listens on"));
+        assertThat(readLog()).containsPattern("WARN .*/data is missing or empty.*ceremony install");
+    }
+
+    private void finalizeInstruction() {
+        try (Gateway gateway = cluster.openGateway()) {
+            gateway.submit(Bytes.parseHex("01"))
+                    .outcome()
+                    .orTimeout(60, TimeUnit.SECONDS)
+                    .join();
+        }
+        assertThat(cluster.readPayloads(0, 1)).containsExactly(Bytes.parseHex("01"));
+    }
+
+    private void startCluster(ProcessBuilder builder) throws IOException {
+        process = builder.start();
+        cluster.startValidators(1, 2, 3);
+        TestSupport.waitUntil("the process is active", () -> readLog().contains("phase=ACTIVE"));
+    }
+
+    private ProcessBuilder prependShellCommand(String command) {
+        ProcessBuilder builder = createProcessBuilder();
+        builder.command().addAll(0, List.of("sh", "-c", command + "\nexec \"$@\"", "sh"));
+        return builder;
+    }
+
+    private ProcessBuilder createProcessBuilder(String... jvmOptions) {
         ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -53,38 +165,10 @@ class ValidatorProcessTest {
                         triggerFile.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile());
+        builder.command().addAll(1, List.of(jvmOptions));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().put("NAUSET_LOG_LEVEL", "INFO");
-        process = builder.start();
-        cluster.startValidators(1, 2, 3);
-        TestSupport.waitUntil("the process is active", () -> readLog().contains("phase=ACTIVE"));
-    }
-
-    @AfterEach
-    void stopCluster() throws InterruptedException {
-        process.destroyForcibly().waitFor();
-        cluster.close();
-    }
-
-    @Test
-    void sigtermStopsWithoutAWarningAndReleasesTheStore() throws InterruptedException {
-        process.destroy();
-
-        assertThat(process.waitFor()).isEqualTo(143);
-        assertThat(readLog()).contains("has stopped").doesNotContain("WARN", "ERROR");
-        cluster.startValidators(0);
-        cluster.waitUntilReady();
-    }
-
-    @Test
-    void failedFsyncExitsWithOneError() throws IOException, InterruptedException {
-        Files.createFile(triggerFile);
-
-        assertThat(process.waitFor()).isOne();
-        assertThat(readLog().lines().filter(line -> line.contains("ERROR")))
-                .singleElement()
-                .asString()
-                .contains("validatorIndex=0 stops", "No space left on device");
+        return builder;
     }
 
     private String readLog() {

@@ -1,0 +1,78 @@
+package org.nauset.validator.peer;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the count and the lifetime of a port's unauthenticated connections. It sits in the listening channel's pipeline.
+ * A new connection evicts the oldest, so idle connections lock nobody out. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The close future reports every close.
+public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+    /** An evicted socket stays open until its event loop runs. With this many, accepting pauses. */
+    private static final int MAX_EVICTED_COUNT = 16;
+
+    private final int maxConnectionCount;
+    private final Duration timeout;
+
+    /** The timer of each connection, oldest first. */
+    private final LinkedHashMap<Channel, Future<?>> timers = new LinkedHashMap<>();
+
+    private final Set<Channel> evictedChannels = new HashSet<>();
+
+    public ConnectionLimiter(int maxConnectionCount, Duration timeout) {
+        this.maxConnectionCount = maxConnectionCount;
+        this.timeout = timeout;
+    }
+
+    /** Includes the listening socket. */
+    public static int computeMaxDescriptorCount(int maxConnectionCount) {
+        return maxConnectionCount + MAX_EVICTED_COUNT + 1;
+    }
+
+    @Override
+    public synchronized void channelRead(ChannelHandlerContext context, Object message) {
+        Channel channel = (Channel) message;
+        timers.put(
+                channel,
+                context.executor()
+                        .schedule(
+                                () -> SocketTransport.closeSocket(channel), timeout.toMillis(), TimeUnit.MILLISECONDS));
+        // Assigns the channel its event loop, which a listener and a close need.
+        context.fireChannelRead(channel);
+        channel.closeFuture().addListener(ignored -> handleClose(context.channel(), channel));
+        if (timers.size() > maxConnectionCount) {
+            Channel oldest = timers.sequencedKeySet().getFirst();
+            releaseChannel(oldest);
+            evictedChannels.add(oldest);
+            SocketTransport.closeSocket(oldest);
+            context.channel().config().setAutoRead(evictedChannels.size() < MAX_EVICTED_COUNT);
+        }
+    }
+
+    /** Exempts channel from the limit and the timeout. */
+    synchronized void releaseChannel(Channel channel) {
+        Future<?> timer = timers.remove(channel);
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+
+    synchronized int getConnectionCount() {
+        return timers.size();
+    }
+
+    private synchronized void handleClose(Channel listener, Channel channel) {
+        releaseChannel(channel);
+        if (evictedChannels.remove(channel)) {
+            listener.config().setAutoRead(true);
+        }
+    }
+}

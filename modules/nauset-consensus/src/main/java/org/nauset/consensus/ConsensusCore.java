@@ -19,9 +19,9 @@ import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitAdmission;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.fetch.DeliveryTracker;
 import org.nauset.consensus.fetch.FetchServer;
 import org.nauset.consensus.fetch.UnitFetcher;
-import org.nauset.consensus.fetch.WithholdingDetector;
 import org.nauset.consensus.fork.AlertCertificates;
 import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.AlertSigner;
@@ -38,8 +38,11 @@ import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.Ping;
+import org.nauset.consensus.message.Pong;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.UnitMessage;
@@ -88,6 +91,7 @@ public final class ConsensusCore {
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
     private final UnitAdmission admission;
+    private final DeliveryTracker deliveries;
     private final UnitFetcher fetcher;
     private final FetchServer fetchServer;
     private final ForkRegistry forks;
@@ -102,7 +106,7 @@ public final class ConsensusCore {
     private final RecoveryProtocol recovery;
     private final AncestorEnvelopes ancestorEnvelopes;
     private final OwnEnvelopes ownEnvelopes;
-    private final WithholdingDetector withholding;
+
     private final UnitCreator creator;
     private final PeerHeights peerHeights;
     private final Synchronizer synchronizer;
@@ -126,8 +130,9 @@ public final class ConsensusCore {
         certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
         alertSender = new AlertSender(context, graph, forks, certificates);
         alertSigner = new AlertSigner(context, graph, forks);
-        withholding = new WithholdingDetector(validatorCount);
-        fetcher = new UnitFetcher(validatorCount, graph, pendingUnits, resolver, withholding, forks::isMuted, ports);
+
+        deliveries = new DeliveryTracker(context);
+        fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks::isMuted, deliveries);
         fetchServer = new FetchServer(context, graph, alertSender, certificates);
         beacon = new Beacon(cluster, ports.tasks());
         orderer = new Orderer(validatorCount, genesis.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
@@ -143,7 +148,7 @@ public final class ConsensusCore {
                 context,
                 graph,
                 resolver,
-                new ParentSelector(context, graph, withholding, this::isFaulty),
+                new ParentSelector(context, graph, this::isFaulty),
                 signing,
                 ownEnvelopes,
                 this::admitOwnUnit);
@@ -151,7 +156,8 @@ public final class ConsensusCore {
         synchronizer = new Synchronizer(
                 context, chain, peerHeights, new HeldUnits(genesis, graph, pendingUnits, verification::isAttested));
         syncServer = new SyncServer(validatorCount, ports);
-        statusExchange = new StatusExchange(context, graph, chain, creator, forks, alertSender);
+        statusExchange =
+                new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks, alertSender);
     }
 
     /** Rebuilds the state from the store, which must have been synced since it was opened. */
@@ -185,20 +191,21 @@ public final class ConsensusCore {
         switch (verified.getMessage()) {
             case UnitMessage message -> {
                 recovery.observeHeader(message.unit().signedHeader());
-                if (message.strongParentDigests().isEmpty()) {
-                    withholding.recordBroadcast(peer, message.unit().getHeader());
-                }
-                if (admission.receiveUnit(peer, verified.getUnit(), message.strongParentDigests())) {
-                    fetcher.recordProgress(peer, message);
-                }
+
+                fetcher.observeUnit(
+                        peer, message, admission.receiveUnit(peer, verified.getUnit(), message.strongParentDigests()));
             }
             case FetchRequest request -> fetchServer.handleRequest(peer, request);
             case FetchReply reply ->
                 fetcher.handleReply(
                         peer, reply, admission.receiveParentList(reply.anchor(), reply.strongParentDigests()));
+            case RelaySubscription subscription -> fetchServer.handleSubscription(peer, subscription);
+            case Ping ping -> statusExchange.handlePing(peer, ping);
+            case Pong pong -> deliveries.handlePong(peer, pong);
             case CheckpointShare share -> chain.handleShare(peer, share);
             case Attestation attestation ->
                 verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
+
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
                 statusExchange.handleStatus(peer, status);
@@ -344,6 +351,10 @@ public final class ConsensusCore {
         @Override
         public void handleAdmittedUnit(AdmittedUnit unit) {
             UnitHeader header = unit.getHeader();
+            fetcher.handleAdmittedUnit(unit);
+            if (!forks.isMuted(header.creator())) {
+                fetchServer.forwardUnit(unit);
+            }
             beacon.addShare(header);
             orderer.addUnit(
                     new BatchUnit(unit.getReference(), header.timestampMillis(), header.strongParentCreators()),

@@ -6,14 +6,20 @@ import java.util.stream.IntStream;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.creation.UnitCreator;
+import org.nauset.consensus.dag.PendingUnit;
+import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.fetch.DeliveryTracker;
 import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.ForkRegistry;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.Ping;
+import org.nauset.consensus.message.Pong;
 
 /**
  * Repairs lost messages. With exactly q validators alive one lost message would stop the cluster, so each validator
- * tells each peer what it holds, on every new connection and periodically, and the peer repeats what is missing.
+ * tells each peer what it holds, on every new connection and periodically, and the peer repeats what is missing
+ * once the {@link DeliveryTracker} shows that it is no longer in flight.
  */
 final class StatusExchange {
     /** A status shares other packets after this time. */
@@ -23,50 +29,67 @@ final class StatusExchange {
     /** A flood of statuses causes no more repeats than this permits. */
     private static final long MIN_REPEAT_INTERVAL_MILLIS = 100;
 
+    /** Without a checkpoint for this long, a share may have been lost. */
+    private static final long CHECKPOINT_TIMEOUT_MILLIS = 1000;
+
     private final CoreContext context;
     private final UnitGraph graph;
+    private final PendingUnits pendingUnits;
+    private final DeliveryTracker deliveries;
     private final BlockChain chain;
     private final UnitCreator creator;
     private final ForkRegistry forks;
     private final AlertSender alerts;
     private final BitSet newConnections = new BitSet();
-    private final long[] nextRepeatMillis;
+    private final long[] repeatedMillis;
     private long sentMillis;
 
     StatusExchange(
             CoreContext context,
             UnitGraph graph,
+            PendingUnits pendingUnits,
+            DeliveryTracker deliveries,
             BlockChain chain,
             UnitCreator creator,
             ForkRegistry forks,
             AlertSender alerts) {
         this.context = context;
         this.graph = graph;
+        this.pendingUnits = pendingUnits;
+        this.deliveries = deliveries;
         this.chain = chain;
         this.creator = creator;
         this.forks = forks;
         this.alerts = alerts;
-        nextRepeatMillis = new long[context.getValidatorCount()];
+        repeatedMillis = new long[context.getValidatorCount()];
         sentMillis = context.getNowMillis();
-        Arrays.fill(nextRepeatMillis, sentMillis);
+        Arrays.fill(repeatedMillis, sentMillis - MIN_REPEAT_INTERVAL_MILLIS);
     }
 
     void handlePeerConnected(int peer) {
         newConnections.set(peer);
+        deliveries.handlePeerConnected(peer);
+        sendStatus(peer);
+    }
+
+    void handlePing(int peer, Ping ping) {
+        context.ports().network().send(peer, new Pong(ping.sentMillis()));
         sendStatus(peer);
     }
 
     void handleStatus(int peer, PeerStatus status) {
-        if (context.getNowMillis() < nextRepeatMillis[peer]) {
-            return;
+        long settledMillis = deliveries.getSettledMillis(peer);
+        if (settledMillis > repeatedMillis[peer]
+                && context.getNowMillis() >= repeatedMillis[peer] + MIN_REPEAT_INTERVAL_MILLIS) {
+            repeatedMillis[peer] = context.getNowMillis();
+            forks.sendMissingProofs(peer, status.knownForkers());
+            alerts.repeatAlerts(peer, settledMillis);
+            creator.repeatNewestUnit(peer, status.recipientRound(), settledMillis);
+            chain.repeatShares(peer, status.certifiedHeight(), newConnections.get(peer));
+            newConnections.clear(peer);
+        } else if (isLossPossible(peer, status)) {
+            deliveries.pingPeer(peer);
         }
-        nextRepeatMillis[peer] = context.getNowMillis() + MIN_REPEAT_INTERVAL_MILLIS;
-        boolean isNewConnection = newConnections.get(peer);
-        newConnections.clear(peer);
-        forks.sendMissingProofs(peer, status.knownForkers());
-        alerts.repeatAlerts(peer);
-        creator.repeatNewestUnit(peer, status.recipientRound(), isNewConnection);
-        chain.repeatShares(peer, status.certifiedHeight(), isNewConnection);
     }
 
     /** Returns when to call it again. */
@@ -80,6 +103,24 @@ final class StatusExchange {
         return sentMillis + MAX_INTERVAL_MILLIS;
     }
 
+    private boolean isLossPossible(int peer, PeerStatus status) {
+        return forks.hasMissingProof(status.knownForkers())
+                || alerts.isShareOverdue(peer)
+                || creator.isUnitOverdue(status.recipientRound())
+                || (chain.getDecidedHeight() > status.certifiedHeight()
+                        && context.getNowMillis() >= chain.getCertifiedMillis() + CHECKPOINT_TIMEOUT_MILLIS);
+    }
+
+    /** A pending unit counts too, because a second copy would not admit it. */
+    private long getReceivedRound(int peer) {
+        PendingUnit pending = pendingUnits.findNewestUnit(peer);
+        return Math.max(
+                graph.getNewestRound(peer),
+                pending != null && pending.getReference().creator() == peer
+                        ? pending.getReference().round()
+                        : 0);
+    }
+
     private void sendStatus(int peer) {
         long firstRetainedHeight = context.ports().store().getArchive().getFirstRetainedHeight();
         context.ports()
@@ -90,7 +131,7 @@ final class StatusExchange {
                                 chain.getCertifiedHeight(),
                                 chain.getDurableSnapshotHeight(),
                                 firstRetainedHeight,
-                                graph.getNewestRound(peer),
+                                getReceivedRound(peer),
                                 forks.copyForkers()));
     }
 }

@@ -9,16 +9,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
-import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.fetch.WithholdingDetector;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Chooses the parents of a new unit. Any quorum of strong parents is safe, so the choice is a local policy. It avoids
- * creators that are proven faulty, and optionally suspects: creators whose units peers would probably have to fetch.
+ * creators that are proven faulty.
  */
 public final class ParentSelector {
     /** How long to wait for a quorum without avoided creators; about the longest one-way delay between continents. */
@@ -31,16 +29,12 @@ public final class ParentSelector {
     /** By creator, the highest round that an own unit has linked. */
     private final long[] linkedRounds;
 
-    private final WithholdingDetector withholding;
-    private final boolean avoidsLateParents;
     private final int quorumSize;
     /** When the wait for the next own unit ends, even if peers complete further rounds; Long.MAX_VALUE until it starts. */
     private long deadlineMillis = Long.MAX_VALUE;
 
-    public ParentSelector(
-            CoreContext context, UnitGraph graph, WithholdingDetector withholding, IntPredicate isFaulty) {
-        this.withholding = withholding;
-        avoidsLateParents = context.settings().tuning().avoidsLateParents();
+    public ParentSelector(CoreContext context, UnitGraph graph, IntPredicate isFaulty) {
+
         quorumSize = context.cluster().getGenesis().getQuorumSize();
         this.context = context;
         this.graph = graph;
@@ -52,8 +46,8 @@ public final class ParentSelector {
     long selectParentRound(long lastSignedRound) {
         long round = graph.getQuorumRound();
         return round > Math.max(lastSignedRound, graph.getCertifiedHeight() + 1)
-                        && listUnits(round, createPreference(round)).size() < quorumSize
-                        && listUnits(round - 1, createPreference(round - 1)).size() >= quorumSize
+                        && listUnits(round, isFaulty.negate()).size() < quorumSize
+                        && listUnits(round - 1, isFaulty.negate()).size() >= quorumSize
                 ? round - 1
                 : round;
     }
@@ -66,12 +60,12 @@ public final class ParentSelector {
                     .toList();
         }
         List<SignedHeader> admitted = listUnits(parentRound, _ -> true);
-        List<SignedHeader> selected = listUnits(parentRound, createPreference(parentRound));
+        List<SignedHeader> selected = listUnits(parentRound, isFaulty.negate());
         if (selected.size() < quorumSize) {
-            List<SignedHeader> trusted = listUnits(parentRound, isFaulty.negate());
+
             deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + PARENT_TIMEOUT_MILLIS);
             boolean isWaiting = context.getNowMillis() < deadlineMillis;
-            selected = isWaiting ? List.of() : trusted.size() >= quorumSize ? trusted : admitted;
+            selected = isWaiting ? List.of() : admitted;
         }
         if (!selected.isEmpty()) {
             deadlineMillis = Long.MAX_VALUE;
@@ -86,9 +80,7 @@ public final class ParentSelector {
     List<UnitReference> takeWeakParents(long round, BitSet strongParentCreators) {
         long lowestRound = Math.max(
                 graph.getFloor(), round - context.cluster().getParameters().gcDepth());
-        // Suspects may be honest, so they are linked twice per gc_depth. All validators choose the same rounds for it.
-        boolean linksSuspects =
-                round % Math.ceilDiv(context.cluster().getParameters().gcDepth(), 2) == 0;
+
         List<UnitReference> parents = new ArrayList<>();
         for (int creator = 0; creator < linkedRounds.length; creator++) {
             if (strongParentCreators.get(creator)) {
@@ -96,28 +88,13 @@ public final class ParentSelector {
             } else if (!isFaulty.test(creator)) {
                 AdmittedUnit unit =
                         findNewestUnit(creator, Math.max(lowestRound, linkedRounds[creator] + 1), round - 2);
-                if (unit != null
-                        && (linksSuspects || !isWithheld(unit.getReference().round(), creator))) {
+                if (unit != null) {
                     parents.add(unit.getReference());
                     linkedRounds[creator] = unit.getReference().round();
                 }
             }
         }
         return parents;
-    }
-
-    /** Accepts the creators to link in round. Suspects are avoided only while the other creators can form a quorum. */
-    private IntPredicate createPreference(long round) {
-        IntPredicate isPreferred = creator -> !isFaulty.test(creator) && !isWithheld(round, creator);
-        return IntStream.range(0, linkedRounds.length).filter(isPreferred).count() >= quorumSize
-                ? isPreferred
-                : isFaulty.negate();
-    }
-
-    private boolean isWithheld(long round, int creator) {
-        return avoidsLateParents
-                && creator != context.getOwnIndex()
-                && withholding.isWithheld(new Slot(round, creator));
     }
 
     private List<SignedHeader> listUnits(long round, IntPredicate creatorFilter) {

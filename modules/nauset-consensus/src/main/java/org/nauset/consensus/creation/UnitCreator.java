@@ -24,8 +24,8 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** Paces, signs, logs and broadcasts this validator's units. */
 public final class UnitCreator {
-    /** A peer that lacks the newest unit for this long is sent it again. */
-    private static final long REPEAT_DELAY_MILLIS = 750;
+    /** A peer that lacks the newest unit for this long may have lost it. */
+    private static final long DELIVERY_TIMEOUT_MILLIS = 400;
     /** How soon to ask the parent selector again when it waits. */
     private static final long PARENT_POLL_MILLIS = 5;
 
@@ -43,6 +43,7 @@ public final class UnitCreator {
     private final OwnEnvelopes ownEnvelopes;
     private final Listener listener;
     private long createdMillis;
+    private long broadcastMillis;
     private boolean isSyncing;
 
     public UnitCreator(
@@ -61,6 +62,7 @@ public final class UnitCreator {
         this.ownEnvelopes = ownEnvelopes;
         this.listener = listener;
         createdMillis = context.getNowMillis() - context.settings().idleRoundIntervalMillis();
+        broadcastMillis = createdMillis;
     }
 
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
@@ -85,12 +87,16 @@ public final class UnitCreator {
         return Long.MAX_VALUE;
     }
 
-    /** Sends the newest own unit to a peer whose newest one from this validator is of peerRound. */
-    public void repeatNewestUnit(int peer, long peerRound, boolean isNewConnection) {
+    /** True if a peer whose newest unit from this validator is of peerRound should have a later one by now. */
+    public boolean isUnitOverdue(long peerRound) {
+        return graph.getNewestRound(context.getOwnIndex()) > peerRound
+                && context.getNowMillis() >= broadcastMillis + DELIVERY_TIMEOUT_MILLIS;
+    }
+
+    /** Sends the newest own unit, if it is above peerRound and was broadcast before settledMillis. */
+    public void repeatNewestUnit(int peer, long peerRound, long settledMillis) {
         AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(context.getOwnIndex()), context.getOwnIndex());
-        if (newest != null
-                && newest.getReference().round() > peerRound
-                && (isNewConnection || context.getNowMillis() >= createdMillis + REPEAT_DELAY_MILLIS)) {
+        if (newest != null && newest.getReference().round() > peerRound && broadcastMillis < settledMillis) {
             context.ports()
                     .network()
                     .send(peer, new UnitMessage(newest.getStrongParentDigests(), graph.loadUnit(newest)));
@@ -139,6 +145,7 @@ public final class UnitCreator {
         // Sending the unit before the sync would permit a second unit for this round after a power loss.
         store.requestSync(() -> {
             isSyncing = false;
+            broadcastMillis = context.getNowMillis();
             context.outbox().broadcast(new UnitMessage(List.of(), unit));
             listener.handleDurableUnit(
                     VerifiedUnit.parseTrustedUnit(unit, context.cluster().getParameters()),

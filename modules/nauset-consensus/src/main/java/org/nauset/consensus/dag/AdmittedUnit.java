@@ -12,15 +12,17 @@ public final class AdmittedUnit {
     private final SignedHeader signedHeader;
     private final List<Digest> strongParentDigests;
     private final long location;
+    private final Arrival arrival;
     private final int payloadBytes;
     private final int envelopeCount;
     private final int instructionCount;
     private boolean isCertified;
 
-    AdmittedUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
+    AdmittedUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location, Arrival arrival) {
         signedHeader = unit.unit().signedHeader();
         this.strongParentDigests = strongParentDigests;
         this.location = location;
+        this.arrival = arrival;
         payloadBytes = unit.unit().payload().getLength();
         envelopeCount = unit.envelopes().size();
         instructionCount = unit.envelopes().stream()
@@ -47,6 +49,10 @@ public final class AdmittedUnit {
 
     public long getLocation() {
         return location;
+    }
+
+    public Arrival getArrival() {
+        return arrival;
     }
 
     public int getPayloadBytes() {

@@ -113,7 +113,7 @@ public final class UnitAdmission {
     /** Admits an own unit. It must be durable: a decision that counted it could otherwise be lost with the power. */
     public void admitOwnUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
         if (!graph.isSatisfied(unit.getReference())) {
-            addToGraph(unit, strongParentDigests, location);
+            addLocalUnit(unit, strongParentDigests, location);
             processRetries();
         }
     }
@@ -123,7 +123,7 @@ public final class UnitAdmission {
         PendingUnit pending = new PendingUnit(VerifiedUnit.parseTrustedUnit(logged.unit(), parameters), 0, 0);
         if (graph.findUnit(pending.getReference()) == null
                 && resolver.findBlockingSlot(pending, logged.parentHints()) == null) {
-            addToGraph(pending.unit, pending.strongParentDigests, logged.location());
+            addLocalUnit(pending.unit, pending.strongParentDigests, logged.location());
         }
     }
 
@@ -189,12 +189,24 @@ public final class UnitAdmission {
         pendingUnits.removeUnit(pending);
         if (!graph.isSatisfied(pending.getReference())) {
             List<UnitReference> hints = resolver.computeParentHints(pending.getHeader(), pending.strongParentDigests);
-            addToGraph(pending.unit, pending.strongParentDigests, ports.store().appendUnit(pending.unit.unit(), hints));
+            addToGraph(
+                    pending.unit,
+                    pending.strongParentDigests,
+                    ports.store().appendUnit(pending.unit.unit(), hints),
+                    new Arrival(pending.sourcePeer, pending.receivedMillis));
         }
     }
 
-    private void addToGraph(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
-        listener.handleAdmittedUnit(graph.addUnit(unit, strongParentDigests, location));
+    private void addLocalUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
+        addToGraph(
+                unit,
+                strongParentDigests,
+                location,
+                new Arrival(unit.getReference().creator(), ports.clock().getMonotonicMillis()));
+    }
+
+    private void addToGraph(VerifiedUnit unit, List<Digest> strongParentDigests, long location, Arrival arrival) {
+        listener.handleAdmittedUnit(graph.addUnit(unit, strongParentDigests, location, arrival));
         retryQueue.addAll(pendingUnits.releaseWaiters(unit.getReference()));
     }
 }

@@ -47,8 +47,8 @@ public final class UnitGraph {
         newestRounds = new long[genesis.getValidatorCount()];
     }
 
-    AdmittedUnit addUnit(VerifiedUnit verifiedUnit, List<Digest> strongParentDigests, long location) {
-        AdmittedUnit unit = new AdmittedUnit(verifiedUnit, strongParentDigests, location);
+    AdmittedUnit addUnit(VerifiedUnit verifiedUnit, List<Digest> strongParentDigests, long location, Arrival arrival) {
+        AdmittedUnit unit = new AdmittedUnit(verifiedUnit, strongParentDigests, location, arrival);
         UnitReference reference = unit.getReference();
         units.addValue(reference.round(), reference.creator(), unit);
         newestRounds[reference.creator()] = Math.max(newestRounds[reference.creator()], reference.round());

@@ -19,13 +19,14 @@ import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * Answers a {@link FetchRequest} with the missing ancestors, oldest first. It runs on the consensus thread, so it limits
- * both the bytes and the time that it spends, per peer and in total (journal/flooding.md).
+ * Answers a {@link FetchRequest} with the missing ancestors, oldest first, and forwards units to subscribers. It runs on
+ * the consensus thread, so it limits both the bytes and the time that it spends, per peer and in total (journal/flooding.md).
  */
 public final class FetchServer {
     /** A lagging peer asks many validators, so a low rate per peer serves it. */
@@ -33,7 +34,7 @@ public final class FetchServer {
     /** Lets one validator relay about twice the standard load for creators that withhold their units. */
     private static final long TOTAL_BYTES_PER_MILLISECOND = 8 * PEER_BYTES_PER_MILLISECOND;
 
-    private static final long BURST_BYTES = 4L << 20;
+    static final long BURST_BYTES = 4L << 20;
     /** What visiting one unit and sending its header and parent list cost. */
     private static final long UNIT_COST_BYTES = 1024;
     /** A unit that is read from the log, which may block, counts this many times. */
@@ -49,6 +50,8 @@ public final class FetchServer {
     /** Each peer's latest request; an honest peer has only one open. */
     private final Map<Integer, FetchRequest> waitingRequests = new TreeMap<>();
 
+    private final UnitPusher pusher;
+
     private final ServingBudget budget;
 
     public FetchServer(CoreContext context, UnitGraph graph, AlertSender alertSender, AlertCertificates certificates) {
@@ -59,14 +62,25 @@ public final class FetchServer {
         ports = context.ports();
         budget = new ServingBudget(
                 validatorCount, ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
+        pusher = new UnitPusher(context, graph, budget);
     }
 
     public void handleRequest(int peer, FetchRequest request) {
         waitingRequests.put(peer, request);
     }
 
+    public void handleSubscription(int peer, RelaySubscription subscription) {
+        pusher.handleSubscription(peer, subscription);
+    }
+
+    /** Sends a newly admitted unit to its creator's subscribers. */
+    public void forwardUnit(AdmittedUnit unit) {
+        pusher.forwardUnit(unit);
+    }
+
     /** A request for a forker's unit waits for its certificate, which saves the requester a retry. */
     public void serveRequests() {
+        alertSender.takeNewCertificates().forEach(pusher::pushVariants);
         waitingRequests.entrySet().removeIf(entry -> {
             boolean isReady =
                     !alertSender.isAwaitingCertificate(entry.getValue().missingCreators());
@@ -104,7 +118,8 @@ public final class FetchServer {
                     request.holdings().get(reference.creator()).isPending(reference.round());
             if (sentBytes < budgetBytes
                     && !certificates.lacksCertificate(reference)
-                    && (!isPendingAtPeer || isRequestedParent(anchor, request, reference))) {
+                    && (!isPendingAtPeer || isRequestedParent(anchor, request, reference))
+                    && !pusher.consumePush(peer, reference)) {
                 AlertCertificate certificate = certificates.findCertificate(reference);
                 if (certificate != null && sentCertificates.add(certificate)) {
                     ports.network().send(peer, certificate);

@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.PendingUnit;
 import org.nauset.consensus.dag.PendingUnits;
@@ -29,12 +31,17 @@ import org.nauset.protocol.unit.UnitReference;
  */
 public final class UnitFetcher {
     /** A parent normally arrives before its child, or within this time of jitter and queueing. */
-    private static final long FETCH_DELAY_MILLIS = 30;
+    static final long FETCH_DELAY_MILLIS = 30;
     /** After this time other peers are asked for the same slots. */
     private static final long CLAIM_MILLIS = 200;
 
-    private static final long REQUEST_TIMEOUT_MILLIS = 1000;
+    /** A peer answers within this time of handling a request, even if it waits for a certificate. */
+    private static final long REPLY_TIMEOUT_MILLIS = 500;
+
     private static final long RETRY_DELAY_MILLIS = 100;
+    /** Applies to a deep request, whose anchor is probably invented if the previous request brought nothing. */
+    private static final long DEEP_RETRY_DELAY_MILLIS = 1000;
+
     private static final long POLL_INTERVAL_MILLIS = 10;
     /** Replies to anchors this far above the quorum round overlap, so few such requests may be open. */
     private static final int DEEP_REQUEST_ROUNDS = 4;
@@ -47,45 +54,71 @@ public final class UnitFetcher {
         @Nullable
         OpenRequest request;
 
-        long nextRequestMillis;
+        long closedMillis;
         boolean hasProgress;
         /** Its last request brought nothing, so its next one does not stop other peers from being asked. */
         boolean isUnreliable;
+
+        boolean isRetryDelayed(long nowMillis, long delayMillis) {
+            return isUnreliable && nowMillis < closedMillis + delayMillis;
+        }
     }
 
+    private final int ownIndex;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
     private final ParentResolver resolver;
     private final WithholdingDetector withholding;
     private final IntPredicate isForker;
     private final CorePorts ports;
+    private final DeliveryTracker deliveries;
+    private final QueueingDelay queueingDelay;
+    private final RelaySubscriber relays;
     private final List<Source> sources;
     private final Map<Slot, OpenRequest> claims = new HashMap<>();
     private long nextPollMillis;
     private long requestCount;
 
     public UnitFetcher(
-            int validatorCount,
+            CoreContext context,
             UnitGraph graph,
             PendingUnits pendingUnits,
             ParentResolver resolver,
-            WithholdingDetector withholding,
             IntPredicate isForker,
-            CorePorts ports) {
-        this.withholding = withholding;
+            DeliveryTracker deliveries) {
+        withholding = new WithholdingDetector(context.getValidatorCount());
         this.isForker = isForker;
         this.graph = graph;
         this.pendingUnits = pendingUnits;
         this.resolver = resolver;
-        this.ports = ports;
+        this.deliveries = deliveries;
+        ownIndex = context.getOwnIndex();
+        ports = context.ports();
+        queueingDelay = new QueueingDelay(context, graph);
+        relays = new RelaySubscriber(context, graph, pendingUnits);
         nextPollMillis = ports.clock().getMonotonicMillis();
-        sources = Stream.generate(Source::new).limit(validatorCount).toList();
-        sources.forEach(source -> source.nextRequestMillis = nextPollMillis);
+        sources =
+                Stream.generate(Source::new).limit(context.getValidatorCount()).toList();
     }
 
-    /** The peer has delivered a new unit. Its own broadcasts do not show that it answers requests. */
-    public void recordProgress(int peer, UnitMessage message) {
-        sources.get(peer).hasProgress |= !message.strongParentDigests().isEmpty();
+    /** @param isNew true if the message brought the first copy of its unit */
+    public void observeUnit(int peer, UnitMessage message, boolean isNew) {
+        // A broadcast or forwarded unit has no parent list, and does not show that the peer answers requests.
+        if (message.strongParentDigests().isEmpty()) {
+            withholding.recordBroadcast(peer, message.unit().getHeader());
+        } else {
+            sources.get(peer).hasProgress |= isNew;
+        }
+        relays.observeUnit(peer, message, isNew);
+        if (isNew
+                && queueingDelay.getMeasuredMillis() <= FETCH_DELAY_MILLIS
+                && peer == message.unit().getHeader().creator()) {
+            relays.collectCandidates(message.unit().getHeader());
+        }
+    }
+
+    public void handleAdmittedUnit(AdmittedUnit unit) {
+        queueingDelay.recordAdmittedUnit(unit);
     }
 
     public void handleReply(int peer, FetchReply reply, boolean hasNewParentList) {
@@ -100,6 +133,7 @@ public final class UnitFetcher {
     /** Returns when to call it again. */
     public long sendRequests() {
         long nowMillis = ports.clock().getMonotonicMillis();
+        relays.sendSubscriptions();
         if (pendingUnits.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -111,7 +145,7 @@ public final class UnitFetcher {
                 // Asking only for the oldest unit's parents would gain one round per round trip, which is too slow.
                 if (!requestAncestors(peer, oldest, nowMillis)
                         && !newest.equals(oldest)
-                        && nowMillis >= newest.getReceivedMillis() + getFetchDelayMillis(newest)) {
+                        && nowMillis >= newest.getReceivedMillis() + getFetchDelayMillis(newest.findAwaitedSlot())) {
                     requestAncestors(peer, newest, nowMillis);
                 }
             }
@@ -128,27 +162,44 @@ public final class UnitFetcher {
         NavigableMap<Long, Integer> peersByArrival = new TreeMap<>();
         for (int peer = 0; peer < sources.size(); peer++) {
             Source source = sources.get(peer);
-            if (source.request != null && nowMillis >= source.request.sentMillis() + REQUEST_TIMEOUT_MILLIS) {
-                source.hasProgress = false;
-                closeRequest(source, source.request);
+            if (source.request != null) {
+                closeRequestIfLost(peer, source.request, nowMillis);
             }
             PendingUnit oldest = pendingUnits.findOldestUnit(peer);
             if (oldest != null
                     && source.request == null
-                    && nowMillis
-                            >= Math.max(
-                                    source.nextRequestMillis,
-                                    oldest.getReceivedMillis() + getFetchDelayMillis(oldest))) {
+                    && !source.isRetryDelayed(nowMillis, RETRY_DELAY_MILLIS)
+                    && nowMillis >= oldest.getReceivedMillis() + getFetchDelayMillis(oldest.findAwaitedSlot())) {
                 peersByArrival.put((oldest.getReceivedMillis() - nowMillis) * sources.size() + peer, peer);
             }
         }
         return peersByArrival.values();
     }
 
-    /** Waiting is useless for a parent that its creator does not send. */
-    private long getFetchDelayMillis(PendingUnit unit) {
-        Slot slot = unit.findAwaitedSlot();
-        return slot != null && withholding.isWithheld(slot) ? 0 : FETCH_DELAY_MILLIS;
+    /** A request stays open while its reply may be in flight, because a second one would bring the same units. */
+    private void closeRequestIfLost(int peer, OpenRequest request, long nowMillis) {
+        long deadlineMillis = request.sentMillis() + REPLY_TIMEOUT_MILLIS;
+        if (deliveries.getSettledMillis(peer) >= deadlineMillis) {
+            Source source = sources.get(peer);
+            source.hasProgress = false;
+            closeRequest(source, request);
+        } else if (nowMillis >= deadlineMillis) {
+            deliveries.pingPeer(peer);
+        }
+    }
+
+    private long getFetchDelayMillis(@Nullable Slot slot) {
+        return slot == null || isInFlight(slot) ? Math.max(FETCH_DELAY_MILLIS, queueingDelay.getDelayMillis()) : 0;
+    }
+
+    /** False for a parent that nobody sends, and for a parent list, which a unit awaits as a slot of round 0. */
+    private boolean isInFlight(Slot slot) {
+        int creator = slot.creator();
+        return slot.round() > 0
+                && creator != ownIndex
+                && !isForker.test(creator)
+                && (relays.isRelayed(creator)
+                        || (!withholding.isWithheld(slot) && ports.network().getSendCapacityBytes(creator) > 0));
     }
 
     /** Returns false if other requests already cover the unit's missing parents. */
@@ -160,12 +211,15 @@ public final class UnitFetcher {
             missing = resolver.findMissingParents(anchor);
         }
         List<Slot> slots = missing.absentSlots().stream()
-                .filter(slot -> !isCurrent(claims.get(slot), nowMillis))
+                .filter(slot -> !isCurrent(claims.get(slot), nowMillis)
+                        && nowMillis >= unit.getReceivedMillis() + getFetchDelayMillis(slot))
                 .toList();
         Source source = sources.get(peer);
         boolean isDeep = anchor.getReference().round() > graph.getQuorumRound() + DEEP_REQUEST_ROUNDS;
         if ((slots.isEmpty() && !missing.needsParentList())
-                || (isDeep && countDeepRequests(nowMillis) >= MAX_DEEP_REQUESTS)) {
+                || (isDeep
+                        && (source.isRetryDelayed(nowMillis, DEEP_RETRY_DELAY_MILLIS)
+                                || countDeepRequests(nowMillis) >= MAX_DEEP_REQUESTS))) {
             return false;
         }
         boolean isTrusted = !source.isUnreliable && !withholding.isWithheld(new Slot(graph.getQuorumRound(), peer));
@@ -191,8 +245,8 @@ public final class UnitFetcher {
                 .count();
     }
 
-    private static boolean isCurrent(@Nullable OpenRequest request, long nowMillis) {
-        return request != null && nowMillis < request.sentMillis() + CLAIM_MILLIS;
+    private boolean isCurrent(@Nullable OpenRequest request, long nowMillis) {
+        return request != null && nowMillis < request.sentMillis() + CLAIM_MILLIS + queueingDelay.getDelayMillis();
     }
 
     private List<FetchRequest.Holding> listHoldings(long nowMillis) {
@@ -219,6 +273,6 @@ public final class UnitFetcher {
         request.claimedSlots().forEach(slot -> claims.remove(slot, request));
         source.request = null;
         source.isUnreliable = !source.hasProgress;
-        source.nextRequestMillis = ports.clock().getMonotonicMillis() + (source.isUnreliable ? RETRY_DELAY_MILLIS : 0);
+        source.closedMillis = ports.clock().getMonotonicMillis();
     }
 }

@@ -8,7 +8,7 @@ import org.nauset.protocol.unit.UnitHeader;
  * peers until they have fetched it. An honest creator sends every unit to every peer and links its previous one, so its
  * direct deliveries form a chain without gaps. No other validator can cause a gap.
  */
-public final class WithholdingDetector {
+final class WithholdingDetector {
     /** After a gap, this many consecutive units clear the suspicion. It is all that a lost connection costs. */
     private static final int CLEARING_UNIT_COUNT = 8;
 
@@ -19,13 +19,13 @@ public final class WithholdingDetector {
     /** By creator, how many more consecutive units it must deliver. */
     private final int[] remainingUnitCounts;
 
-    public WithholdingDetector(int validatorCount) {
+    WithholdingDetector(int validatorCount) {
         deliveredRounds = new long[validatorCount];
         remainingUnitCounts = new int[validatorCount];
     }
 
     /** Call for each unit that arrives without a parent list; replies and repetitions have one. */
-    public void recordBroadcast(int peer, UnitHeader header) {
+    void recordBroadcast(int peer, UnitHeader header) {
         long previousRound = deliveredRounds[peer];
         if (peer != header.creator() || header.round() <= previousRound) {
             return;
@@ -42,7 +42,7 @@ public final class WithholdingDetector {
     }
 
     /** True if the unit of slot is probably not on its way from its creator. */
-    public boolean isWithheld(Slot slot) {
+    boolean isWithheld(Slot slot) {
         return isSuspected(slot.creator()) || slot.round() > deliveredRounds[slot.creator()] + MAX_TRANSIT_ROUNDS;
     }
 }

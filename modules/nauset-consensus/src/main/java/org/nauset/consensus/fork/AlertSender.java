@@ -47,6 +47,7 @@ public final class AlertSender {
     private final BitSet examinedForkers = new BitSet();
 
     private final BitSet unsyncedForkers = new BitSet();
+    private final List<AlertCertificate> newCertificates = new ArrayList<>();
     private long nextAlertMillis = Long.MIN_VALUE;
 
     public AlertSender(CoreContext context, UnitGraph graph, ForkRegistry forks, AlertCertificates certificates) {
@@ -93,13 +94,16 @@ public final class AlertSender {
         return Long.MAX_VALUE;
     }
 
-    /** Sends the alerts that still lack this peer's share. */
-    public void repeatAlerts(int peer) {
-        for (OpenAlert open : openAlerts.values()) {
-            if (!open.collector().hasShare(peer)) {
-                context.ports().network().send(peer, open.alert());
-            }
-        }
+    /** True if an alert that should be certified by now lacks this peer's share. */
+    public boolean isShareOverdue(int peer) {
+        return !listUnsignedAlerts(peer, context.getNowMillis() - CERTIFICATION_MILLIS)
+                .isEmpty();
+    }
+
+    /** Sends the alerts from before settledMillis that still lack this peer's share. */
+    public void repeatAlerts(int peer, long settledMillis) {
+        listUnsignedAlerts(peer, settledMillis)
+                .forEach(alert -> context.ports().network().send(peer, alert));
     }
 
     public void handleShare(int peer, AlertShare share) {
@@ -119,6 +123,13 @@ public final class AlertSender {
                                 && open.forkers().intersects(creators));
     }
 
+    /** Returns the own alerts that were certified since the previous call. */
+    public List<AlertCertificate> takeNewCertificates() {
+        List<AlertCertificate> taken = List.copyOf(newCertificates);
+        newCertificates.clear();
+        return taken;
+    }
+
     /** Gives up the alerts whose units are all below the floor. */
     public void pruneAlerts() {
         openAlerts.entrySet().stream()
@@ -126,6 +137,14 @@ public final class AlertSender {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::closeAlert);
+    }
+
+    private List<Alert> listUnsignedAlerts(int peer, long beforeMillis) {
+        return openAlerts.values().stream()
+                .filter(open ->
+                        open.createdMillis() < beforeMillis && !open.collector().hasShare(peer))
+                .map(OpenAlert::alert)
+                .toList();
     }
 
     private void closeAlert(Digest digest) {
@@ -171,7 +190,9 @@ public final class AlertSender {
     private void collectShares(Alert alert, Digest digest, BitSet forkers) {
         byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
         ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
-            certificates.storeCertificate(digest, new AlertCertificate(alert, signature));
+            AlertCertificate certificate = new AlertCertificate(alert, signature);
+            certificates.storeCertificate(digest, certificate);
+            newCertificates.add(certificate);
             closeAlert(digest);
         });
         openAlerts.put(digest, new OpenAlert(alert, forkers, collector, context.getNowMillis()));

@@ -61,6 +61,10 @@ public final class ForkRegistry {
         });
     }
 
+    public boolean hasMissingProof(BitSet knownForkers) {
+        return !forkers.stream().allMatch(knownForkers::get);
+    }
+
     public boolean isMuted(int validatorIndex) {
         return forkers.get(validatorIndex);
     }

@@ -23,7 +23,10 @@ public sealed interface PeerMessage
                 BlockRequest,
                 BlockReply,
                 SnapshotRequest,
-                SnapshotReply {
+                SnapshotReply,
+                Ping,
+                Pong,
+                RelaySubscription {
     /** Holds a maximal unit, or a synchronization reply of SYNC_REPLY_BYTES plus one batch and one entry. */
     int MAX_FRAME_BYTES = 16 << 20;
 
@@ -48,7 +51,10 @@ public sealed interface PeerMessage
         BLOCK_REQUEST(BlockRequest::read, true),
         BLOCK_REPLY(BlockReply::read, true),
         SNAPSHOT_REQUEST(SnapshotRequest::read, true),
-        SNAPSHOT_REPLY(SnapshotReply::read, true);
+        SNAPSHOT_REPLY(SnapshotReply::read, true),
+        PING(Ping::read, false, PeerVersion.V2),
+        PONG(Pong::read, false, PeerVersion.V2),
+        RELAY_SUBSCRIPTION(RelaySubscription::read, false, PeerVersion.V2);
 
         private static final Type[] BY_CODE = values();
 

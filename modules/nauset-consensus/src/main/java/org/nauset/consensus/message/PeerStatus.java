@@ -9,7 +9,7 @@ import org.nauset.protocol.genesis.Genesis;
  * What the sender holds, so that the recipient repeats what was lost. Heights are unproven hints.
  *
  * @param snapshotHeight the height of the sender's newest snapshot that survives a power loss
- * @param recipientRound the highest round of the recipient's units that the sender has admitted or ordered
+ * @param recipientRound the highest round of the recipient's units that the sender holds or has ordered
  */
 public record PeerStatus(
         long certifiedHeight, long snapshotHeight, long firstRetainedHeight, long recipientRound, BitSet knownForkers)

@@ -61,6 +61,9 @@ public final class SampleMessages {
                         random.nextBoolean() ? samples.createSignedHeader() : null);
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());
             case ALERT -> alert;
+            case PING -> new Ping(random.nextLong());
+            case PONG -> new Pong(random.nextLong());
+            case RELAY_SUBSCRIPTION -> new RelaySubscription(samples.createBitSet());
             case ALERT_SHARE -> new AlertShare(samples.createDigest(), share);
             case ALERT_CERTIFICATE -> new AlertCertificate(alert, share);
             case BLOCK_REQUEST ->

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
-import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.scenario.Network;
 import org.nauset.lab.scenario.ScenarioFile;
@@ -83,12 +82,6 @@ final class TimedRun {
 
     @Option(names = "--priority-tier-size", description = "Default: the genesis default.")
     private @Nullable Integer priorityTierSize;
-
-    @Option(
-            names = "--avoid-late-parents",
-            arity = "1",
-            description = "true or false. Default: the production default.")
-    private @Nullable Boolean avoidsLateParents;
 
     /** Prints one JSON line. Latency runs from submission to certification at the submitting validator. */
     void measureLatency(long seed, int validatorCount, PrintWriter output) {
@@ -239,15 +232,10 @@ final class TimedRun {
 
     private CoreSettings createSettings(int validatorIndex) {
         CoreSettings defaults = CoreSettings.createDefaults(validatorIndex, 0);
-        CoreTuning tuning = defaults.tuning();
+
         return defaults.withRoundIntervals(
-                        Objects.requireNonNullElse(roundIntervalMillis, defaults.roundIntervalMillis()),
-                        defaults.idleRoundIntervalMillis())
-                .withTuning(new CoreTuning(
-                        tuning.sharesVerification(),
-                        Objects.requireNonNullElse(avoidsLateParents, tuning.avoidsLateParents()),
-                        tuning.checkpointShareDelayMillis(),
-                        tuning.unitCacheBytes()));
+                Objects.requireNonNullElse(roundIntervalMillis, defaults.roundIntervalMillis()),
+                defaults.idleRoundIntervalMillis());
     }
 
     private ProtocolParameters createParameters(int validatorCount) {

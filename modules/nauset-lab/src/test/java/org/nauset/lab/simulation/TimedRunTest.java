@@ -31,9 +31,12 @@ class TimedRunTest {
     }
 
     @Test
-    void parentChoiceCostsNothingWithExactlyAQuorum() {
-        assertThat(measureLatency(1, "--crashed 4"))
-                .isEqualTo(measureLatency(1, "--crashed 4 --avoid-late-parents true"));
+    void relaysKeepTheFaultFreeBlockRateUnderWithholding() {
+        Map<String, Long> withheld = measureLatency(1, "--lie WITHHOLD");
+
+        assertThat(withheld.get("settled_block_ms"))
+                .isLessThan(measureLatency(1, "--crashed 0").get("settled_block_ms") * 11 / 10);
+        assertThat(withheld.get("settled_fetches_per_s")).isLessThanOrEqualTo(1);
     }
 
     @Test

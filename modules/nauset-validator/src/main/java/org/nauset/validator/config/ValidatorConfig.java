@@ -77,7 +77,6 @@ public record ValidatorConfig(
         CoreTuning defaults = CoreTuning.DEFAULTS;
         return new CoreTuning(
                 config.getBoolean("shares_verification", defaults.sharesVerification()),
-                config.getBoolean("avoids_late_parents", defaults.avoidsLateParents()),
                 config.getLong(
                         "checkpoint_share_delay_millis",
                         defaults.checkpointShareDelayMillis(),

@@ -15,6 +15,7 @@ final class ClusterScript {
     int gatewayCount = 1;
     int gcDepth = 100;
     int snapshotInterval = 200;
+    int maxPayloadBytes = 1024;
     int maxUnitInstructions = 2048;
     int sequenceWindow = 65_536;
     long laneCapacityBytes = 64 << 20;
@@ -29,7 +30,7 @@ final class ClusterScript {
 
     ProtocolParameters createParameters() {
         return new ProtocolParameters(
-                1024,
+                maxPayloadBytes,
                 64 << 10,
                 512 << 10,
                 512,

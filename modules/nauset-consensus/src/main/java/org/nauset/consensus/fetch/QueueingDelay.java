@@ -1,0 +1,102 @@
+package org.nauset.consensus.fetch;
+
+import java.util.Arrays;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+
+/**
+ * Estimates how long a parent may be queued on this validator's link after its child has arrived. It is the longer of two
+ * terms (journal/slow-links.md):
+ *
+ * <ul>
+ *   <li>The delay that more than f creators' parents have had. Only admitted children count, so f liars cannot raise it.
+ *   <li>Half of a recent stall, whose envelopes arrive in the next rounds. Liars can thereby at most double a stall.
+ * </ul>
+ */
+final class QueueingDelay {
+    /** Links share bandwidth equally, so the largest units take longer than those that set the estimate. */
+    private static final int LARGEST_UNIT_FACTOR = 3;
+    /** A child that waited less than this shows jitter, not a queue. */
+    private static final long MIN_WAIT_MILLIS = 10;
+
+    /** The part of a round above this duration is a stall. */
+    private static final long MAX_NORMAL_ROUND_MILLIS = 200;
+    /** The units of up to two rounds predate a stall, and the third carries its envelopes. */
+    private static final int STALL_LIFETIME_ROUNDS = 3;
+
+    private static final long MAX_DELAY_MILLIS = 3000;
+    private static final int SAMPLE_LIFETIME_ROUNDS = 8;
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    /** By creator, the longest recent delay, and the quorum round in which it was measured. */
+    private final long[] delaysMillis;
+
+    private final long[] sampleRounds;
+    private final long[] stallsMillis = new long[STALL_LIFETIME_ROUNDS];
+    private long measuredMillis;
+    private long delayMillis;
+    private long quorumRound;
+    private long quorumMillis = Long.MAX_VALUE;
+
+    QueueingDelay(CoreContext context, UnitGraph graph) {
+        this.context = context;
+        this.graph = graph;
+        delaysMillis = new long[context.getValidatorCount()];
+        sampleRounds = new long[context.getValidatorCount()];
+    }
+
+    void recordAdmittedUnit(AdmittedUnit child) {
+        recordQuorumRound();
+        long receivedMillis = child.getArrival().receivedMillis();
+        if (context.getNowMillis() < receivedMillis + MIN_WAIT_MILLIS) {
+            return;
+        }
+        child.getHeader().strongParentCreators().stream().forEach(creator -> {
+            AdmittedUnit parent = graph.findFirstUnit(child.getReference().round() - 1, creator);
+            long sampleMillis = parent == null ? 0 : parent.getArrival().receivedMillis() - receivedMillis;
+            if (sampleMillis > getSampleMillis(creator)) {
+                delaysMillis[creator] = sampleMillis;
+                sampleRounds[creator] = graph.getQuorumRound();
+            }
+        });
+        updateEstimates();
+    }
+
+    /** 0 unless this validator's link or consensus thread has a queue. */
+    long getMeasuredMillis() {
+        return measuredMillis;
+    }
+
+    long getDelayMillis() {
+        return delayMillis;
+    }
+
+    private void updateEstimates() {
+        long[] samples = new long[delaysMillis.length];
+        Arrays.setAll(samples, this::getSampleMillis);
+        Arrays.sort(samples);
+        int faultBound = context.cluster().getGenesis().getFaultBound();
+        measuredMillis = samples[samples.length - 1 - faultBound];
+        delayMillis = Math.min(
+                MAX_DELAY_MILLIS,
+                Math.max(
+                        LARGEST_UNIT_FACTOR * measuredMillis,
+                        Arrays.stream(stallsMillis).max().orElseThrow() / 2));
+    }
+
+    private void recordQuorumRound() {
+        if (graph.getQuorumRound() > quorumRound) {
+            quorumRound = graph.getQuorumRound();
+            stallsMillis[Math.floorMod(quorumRound, STALL_LIFETIME_ROUNDS)] =
+                    Math.max(context.getNowMillis() - MAX_NORMAL_ROUND_MILLIS, quorumMillis) - quorumMillis;
+            quorumMillis = context.getNowMillis();
+            updateEstimates();
+        }
+    }
+
+    private long getSampleMillis(int creator) {
+        return graph.getQuorumRound() < sampleRounds[creator] + SAMPLE_LIFETIME_ROUNDS ? delaysMillis[creator] : 0;
+    }
+}

@@ -1,0 +1,125 @@
+package org.nauset.consensus.fetch;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.context.ServingBudget;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.AlertCertificate;
+import org.nauset.consensus.message.RelaySubscription;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * Sends other creators' units that a peer would otherwise fetch: those it has subscribed to, and the variants of a fork that
+ * own units link. They are charged to the budget of fetch replies, so a liar obtains no more bytes by subscribing.
+ */
+final class UnitPusher {
+    /** What the socket write of one unit costs. */
+    private static final long WRITE_COST_BYTES = 16 << 10;
+    /** Pushing stops at this debt, so that the peer's requests are still answered. */
+    private static final long MAX_DEBT_BYTES = FetchServer.BURST_BYTES / 4;
+    /** A fork stops the rounds, so only this many own units can link it. */
+    private static final int FORK_CHILD_ROUNDS = 2;
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    private final ServingBudget budget;
+    private final List<BitSet> subscribersByCreator;
+    /** The peers that were sent a variant and have not requested it since. */
+    private final NavigableMap<UnitReference, BitSet> recipientsByVariant = new TreeMap<>();
+
+    UnitPusher(CoreContext context, UnitGraph graph, ServingBudget budget) {
+        this.context = context;
+        this.graph = graph;
+        this.budget = budget;
+        subscribersByCreator =
+                Stream.generate(BitSet::new).limit(context.getValidatorCount()).toList();
+    }
+
+    void handleSubscription(int peer, RelaySubscription subscription) {
+        for (int creator = 0; creator < subscribersByCreator.size(); creator++) {
+            subscribersByCreator
+                    .get(creator)
+                    .set(
+                            peer,
+                            creator != peer
+                                    && creator != context.getOwnIndex()
+                                    && subscription.creators().get(creator));
+        }
+    }
+
+    void forwardUnit(AdmittedUnit unit) {
+        BitSet peers = subscribersByCreator.get(unit.getReference().creator());
+        if (peers.isEmpty() || !graph.isCached(unit)) {
+            return;
+        }
+        UnitMessage message = new UnitMessage(List.of(), graph.loadUnit(unit));
+        Bytes encoded = message.encode();
+        for (int peer = peers.nextSetBit(0); peer >= 0; peer = peers.nextSetBit(peer + 1)) {
+            if (peer != unit.getArrival().sourcePeer() && tryChargePeer(peer, encoded.getLength())) {
+                context.ports().network().sendEncoded(peer, message, encoded);
+            }
+        }
+    }
+
+    /** Sends the certificate of an own alert, followed by those of its units that the newest own units link. */
+    void pushVariants(AlertCertificate certificate) {
+        int ownIndex = context.getOwnIndex();
+        long lowestRound = graph.getNewestRound(ownIndex) - FORK_CHILD_ROUNDS;
+        recipientsByVariant.keySet().removeIf(variant -> variant.round() < lowestRound);
+        Bytes encodedCertificate = certificate.encode();
+        BitSet certifiedPeers = new BitSet();
+        for (UnitReference variant : certificate.alert().units()) {
+            AdmittedUnit unit =
+                    variant.round() >= lowestRound && isLinkedBy(ownIndex, variant) ? graph.findUnit(variant) : null;
+            if (unit == null || !graph.isCached(unit)) {
+                continue;
+            }
+            UnitMessage message = new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit));
+            Bytes encoded = message.encode();
+            BitSet recipients = new BitSet();
+            for (int peer = 0; peer < context.getValidatorCount(); peer++) {
+                if (!isLinkedBy(peer, variant) && tryChargePeer(peer, encoded.getLength())) {
+                    if (!certifiedPeers.get(peer)) {
+                        budget.addDebt(peer, encodedCertificate.getLength());
+                        context.ports().network().sendEncoded(peer, certificate, encodedCertificate);
+                    }
+                    context.ports().network().sendEncoded(peer, message, encoded);
+                    recipients.set(peer);
+                }
+            }
+            certifiedPeers.or(recipients);
+            recipientsByVariant.put(variant, recipients);
+        }
+    }
+
+    /** True for the peer's first request after a push, which probably crossed it. A second request is served. */
+    boolean consumePush(int peer, UnitReference variant) {
+        BitSet recipients = recipientsByVariant.get(variant);
+        if (recipients == null || !recipients.get(peer)) {
+            return false;
+        }
+        recipients.clear(peer);
+        return true;
+    }
+
+    private boolean isLinkedBy(int creator, UnitReference parent) {
+        AdmittedUnit child = graph.findFirstUnit(parent.round() + 1, creator);
+        return child != null && child.getStrongParentDigests().contains(parent.digest());
+    }
+
+    private boolean tryChargePeer(int peer, long frameBytes) {
+        if (budget.getDebtBytes(peer) >= MAX_DEBT_BYTES
+                || frameBytes > context.ports().network().getSendCapacityBytes(peer) / 2) {
+            return false;
+        }
+        budget.addDebt(peer, frameBytes + WRITE_COST_BYTES);
+        return true;
+    }
+}

@@ -84,6 +84,29 @@ class EntryReaderTest {
         }
     }
 
+    @Test
+    void reportsItsSourceAndTheCertifiedPosition() {
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            readEntries(reader, 20);
+            FakeCluster.waitUntil(() -> reader.getStatistics().lagMillis() == 0
+                    && reader.getStatistics().streamCount() == 1);
+            ReaderStatistics statistics = reader.getStatistics();
+            assertThat(statistics.certifiedPosition()).isEqualTo(20);
+            assertThat(statistics.sourceIndex()).isPositive();
+            assertThat(statistics.raceCount()).isPositive();
+            assertThat(statistics.bufferedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void throwsAfterItIsClosed() {
+        EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0);
+        readEntries(reader, 1);
+        reader.close();
+        assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessage("UNAVAILABLE: the reader is closed");
+    }
+
     private static List<Entry> readEntries(EntryReader reader, long endPosition) {
         List<Entry> entries = new ArrayList<>();
         while (reader.getNextPosition() < endPosition) {

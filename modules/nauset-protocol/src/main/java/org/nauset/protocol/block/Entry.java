@@ -10,6 +10,9 @@ import org.nauset.protocol.envelope.EntryKind;
 public record Entry(
         long position, EntryKind kind, int memberIndex, Digest clientId, long ordinal, long sequence, Bytes payload) {
 
+    /** The encoded size without the payload. */
+    public static final int OVERHEAD_BYTES = 1 + Short.BYTES + Digest.SIZE_BYTES + 2 * Long.BYTES + Integer.BYTES;
+
     /** The encoding omits the position, which follows from the block header. */
     public static Entry read(ByteReader reader, long position) {
         return new Entry(
@@ -32,7 +35,7 @@ public record Entry(
     }
 
     public int getEncodedBytes() {
-        return 1 + Short.BYTES + Digest.SIZE_BYTES + 2 * Long.BYTES + Integer.BYTES + payload.getLength();
+        return OVERHEAD_BYTES + payload.getLength();
     }
 
     /** Hashes the payload. */

@@ -39,6 +39,11 @@ public final class ValidatorDirectory {
         healths.forEach(health -> health.clearUnreachable(nowNanos));
     }
 
+    /** How many validators at the start of every list are fixed by the configuration. */
+    public int getPreferredCount() {
+        return Math.max(1, preferredValidators.size());
+    }
+
     /** The validator that a client of this member uses while nothing fails. */
     public int getHomeValidator(int memberIndex) {
         return preferredValidators.isEmpty() ? memberIndex : preferredValidators.get(0);

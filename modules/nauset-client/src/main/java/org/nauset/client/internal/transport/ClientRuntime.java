@@ -34,8 +34,8 @@ import org.nauset.protocol.tls.ValidatorTrustManager;
 
 /** The threads and the TLS configuration of a process. It learns nothing about validators. Thread-safe. */
 public final class ClientRuntime implements AutoCloseable {
-    /** Covers 40 MB/s at a round trip of 100 ms. A fixed window also disables gRPC's bandwidth-probing pings. */
-    private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+    /** gRPC renews half of it at a time, which matches Linux's TCP send buffer. A fixed window also disables gRPC's bandwidth-probing pings. */
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
     /** Together they sign and verify faster than the event loop of one gateway sends. They start on first use. */
     private static final int WORKER_THREAD_COUNT = 4;

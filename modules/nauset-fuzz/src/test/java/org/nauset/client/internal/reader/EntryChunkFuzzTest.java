@@ -1,4 +1,4 @@
-package org.nauset.client.reader;
+package org.nauset.client.internal.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,16 +24,13 @@ class EntryChunkFuzzTest {
     @FuzzTest
     void fuzzEntryChunk(byte[] input) throws Exception {
         FuzzSupport.checkParser(input, MalformedException.class, () -> {
-            BlockAssembler assembler = new BlockAssembler(VERIFIER);
-            long position = BLOCK.getHeader().firstPosition();
-            assembler.addChunk(FIRST_CHUNK, position);
-            EntryBlock block = assembler.addChunk(
-                    EntryChunk.newBuilder()
-                            .setEntries(ApiMessages.toByteString(Bytes.wrap(input)))
-                            .build(),
-                    position);
+            BlockAssembler assembler = new BlockAssembler(BLOCK.getHeader().firstPosition());
+            assembler.addChunk(FIRST_CHUNK);
+            BlockAssembler.EncodedBlock block = assembler.addChunk(EntryChunk.newBuilder()
+                    .setEntries(ApiMessages.toByteString(Bytes.wrap(input)))
+                    .build());
             if (block != null) {
-                assertThat(block.entries()).isEqualTo(BLOCK.entries());
+                assertThat(block.verifyBlock(VERIFIER).entries()).isEqualTo(BLOCK.entries());
             }
         });
     }

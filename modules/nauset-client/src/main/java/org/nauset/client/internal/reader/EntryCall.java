@@ -1,0 +1,142 @@
+package org.nauset.client.internal.reader;
+
+import io.grpc.ClientCall;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.client.reader.EntryBlock;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.grpc.EntryChunk;
+import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.protocol.grpc.ReadEntriesRequest;
+
+/** One ReadEntries call. It collects chunks on its event loop, verifies blocks in parallel, and reports them in order. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback reads the result of its future.
+final class EntryCall {
+    /** Two blocks for each worker thread. */
+    private static final int MAX_PENDING_BLOCKS = 8;
+
+    private static final long MAX_PENDING_BYTES = 4 << 20;
+
+    private record PendingBlock(long sizeBytes, CompletableFuture<EntryBlock> result) {}
+
+    private final ClientContext context;
+    private final Executor eventLoop;
+    private final Consumer<EntryBlock> blockHandler;
+    private final Consumer<ClientException> failureHandler;
+    private final Consumer<MalformedException> invalidReplyHandler;
+    private final ClientCall<ReadEntriesRequest, EntryChunk> call;
+    private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
+    private final BlockAssembler assembler;
+    /** Only a verified header may bound the memory of an incomplete block, so its further chunks wait for this. */
+    private CompletableFuture<Void> headerCheck = CompletableFuture.allOf();
+
+    private @Nullable ClientException endError;
+    private boolean isChunkRequested = true;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    /** Must run on eventLoop. No handler is called after {@link #close}. */
+    EntryCall(
+            ClientContext context,
+            Executor eventLoop,
+            ValidatorConnection connection,
+            long fromPosition,
+            Consumer<EntryBlock> blockHandler,
+            Consumer<ClientException> failureHandler,
+            Consumer<MalformedException> invalidReplyHandler) {
+        this.context = context;
+        this.eventLoop = eventLoop;
+        this.blockHandler = blockHandler;
+        this.failureHandler = failureHandler;
+        this.invalidReplyHandler = invalidReplyHandler;
+        assembler = new BlockAssembler(fromPosition);
+        call = connection.startStream(
+                NausetGrpc.getReadEntriesMethod(),
+                chunk -> scheduleStep(() -> addChunk(chunk)),
+                error -> scheduleStep(() -> endError = error));
+        call.sendMessage(
+                ReadEntriesRequest.newBuilder().setFromPosition(fromPosition).build());
+        call.halfClose();
+    }
+
+    void setPaused(boolean isPaused) {
+        this.isPaused = isPaused;
+        scheduleStep(() -> {});
+    }
+
+    void close() {
+        isClosed = true;
+        call.cancel("the reader needs no more entries from this stream", null);
+        // A call that has already ended keeps its unread messages until they are requested.
+        call.request(Integer.MAX_VALUE);
+    }
+
+    private void scheduleStep(Runnable event) {
+        eventLoop.execute(() -> {
+            if (isClosed) {
+                return;
+            }
+            try {
+                event.run();
+                advanceCall();
+            } catch (MalformedException exception) {
+                invalidReplyHandler.accept(exception);
+            }
+        });
+    }
+
+    private void advanceCall() {
+        while (!isClosed
+                && !pendingBlocks.isEmpty()
+                && pendingBlocks.element().result().isDone()) {
+            blockHandler.accept(getResult(pendingBlocks.remove().result()));
+        }
+        if (isClosed) {
+            return;
+        }
+        if (endError != null && pendingBlocks.isEmpty()) {
+            failureHandler.accept(endError);
+        } else if (!isChunkRequested
+                && !isPaused
+                && headerCheck.isDone()
+                && pendingBlocks.size() < MAX_PENDING_BLOCKS
+                && pendingBlocks.stream().mapToLong(PendingBlock::sizeBytes).sum() < MAX_PENDING_BYTES) {
+            getResult(headerCheck);
+            isChunkRequested = true;
+            call.request(1);
+        }
+    }
+
+    private void addChunk(EntryChunk chunk) {
+        isChunkRequested = false;
+        BlockAssembler.EncodedBlock encoded = assembler.addChunk(chunk);
+        Checkpoint checkpoint = assembler.getCheckpoint();
+        if (encoded != null) {
+            CompletableFuture<EntryBlock> block = CompletableFuture.supplyAsync(
+                    () -> encoded.verifyBlock(context.getVerifier()), context.getWorkerExecutor());
+            pendingBlocks.add(new PendingBlock(encoded.entries().size(), block));
+            block.whenComplete((result, failure) -> scheduleStep(() -> {}));
+        } else if (checkpoint != null && !chunk.getCheckpoint().isEmpty()) {
+            headerCheck = CompletableFuture.runAsync(
+                    () -> context.getVerifier().verifyCheckpoint(checkpoint), context.getWorkerExecutor());
+            headerCheck.whenComplete((result, failure) -> scheduleStep(() -> {}));
+        }
+    }
+
+    private static <T> T getResult(CompletableFuture<T> completed) {
+        try {
+            return completed.join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof MalformedException cause ? cause : exception;
+        }
+    }
+}

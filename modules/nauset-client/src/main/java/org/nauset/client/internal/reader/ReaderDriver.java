@@ -1,0 +1,292 @@
+package org.nauset.client.internal.reader;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.client.reader.EntryBlock;
+import org.nauset.client.reader.ReaderStatistics;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.ValidatorStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link SourceSelector} on one event loop, and hands its blocks and errors to the application's thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback reads the result of its future.
+public final class ReaderDriver implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReaderDriver.class);
+    private static final long TICK_MILLIS = 25;
+    /** Covers a TLS handshake between continents in a JVM that has just started. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClientContext context;
+    private final Credentials credentials;
+    private final EventLoop eventLoop;
+    private final boolean isPinned;
+    private final long startNanos = System.nanoTime();
+
+    // Only the event loop uses these fields.
+    private final SourceSelector selector;
+    private final ErrorTally errors;
+    private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
+    private final Map<Integer, EntryCall> calls = new HashMap<>();
+
+    /** The selector bounds its size in bytes. */
+    private final BlockingQueue<EntryBlock> blocks = new LinkedBlockingQueue<>();
+    /** Thrown once, after the blocks before it; the reader keeps trying. */
+    private final AtomicReference<@Nullable ClientException> conclusiveError = new AtomicReference<>();
+
+    private volatile @Nullable ClientException lastError;
+    private volatile @Nullable RuntimeException closeReason;
+    private volatile ReaderStatistics statistics;
+    private boolean isStarted;
+
+    /** @param validators in order of preference; with only one, the reader is pinned to it */
+    public ReaderDriver(
+            ClientContext context,
+            Credentials credentials,
+            long fromPosition,
+            List<Integer> validators,
+            int preferredCount) {
+        this.context = context;
+        this.credentials = credentials;
+        eventLoop = context.selectEventLoop();
+        isPinned = validators.size() == 1;
+        errors = new ErrorTally(context.getGenesis());
+        selector = new SourceSelector(
+                validators,
+                preferredCount,
+                context.getGenesis().getFaultBound(),
+                fromPosition,
+                new Port(),
+                new SplittableRandom());
+        statistics = selector.createStatistics(0);
+    }
+
+    /** The first call connects. Returns null if no block arrives within timeoutNanos. */
+    public @Nullable EntryBlock takeBlock(long timeoutNanos) throws InterruptedException {
+        if (!isStarted) {
+            isStarted = true;
+            scheduleTick();
+        }
+        long callNanos = System.nanoTime();
+        long waitNanos = 0;
+        do {
+            checkOpen();
+            EntryBlock block = blocks.poll(waitNanos, TimeUnit.NANOSECONDS);
+            if (block != null) {
+                scheduleEvent(
+                        () -> selector.handleConsumption(block.checkpoint().header()));
+                return block;
+            }
+            ClientException error = conclusiveError.get();
+            if (error != null && blocks.isEmpty()) {
+                conclusiveError.set(null);
+                throw error;
+            }
+            waitNanos = Math.min(
+                    TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), timeoutNanos - (System.nanoTime() - callNanos));
+        } while (waitNanos > 0);
+        return null;
+    }
+
+    public @Nullable ClientException getLastError() {
+        return lastError;
+    }
+
+    public ReaderStatistics getStatistics() {
+        return statistics;
+    }
+
+    @Override
+    public void close() {
+        closeReader(new ClientException(ErrorCode.UNAVAILABLE, "the reader is closed"));
+    }
+
+    private void closeReader(RuntimeException reason) {
+        closeReason = reason;
+        executeTask(() -> {
+            connections.values().forEach(ValidatorConnection::close);
+            blocks.clear();
+        });
+    }
+
+    private void checkOpen() {
+        RuntimeException reason = closeReason;
+        if (reason != null) {
+            throw reason;
+        }
+        if (eventLoop.isShuttingDown()) {
+            throw new ClientException(ErrorCode.UNAVAILABLE, "the reader's context is closed");
+        }
+    }
+
+    private void scheduleTick() {
+        scheduleEvent(() -> eventLoop.schedule(this::scheduleTick, TICK_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    /** Every event passes through here, so none runs inside another or after the close. */
+    private void scheduleEvent(Runnable event) {
+        executeTask(() -> {
+            if (closeReason != null) {
+                return;
+            }
+            try {
+                checkOpen();
+                event.run();
+                selector.advanceTime(getNowMillis());
+                statistics = selector.createStatistics(getNowMillis());
+            } catch (RuntimeException exception) {
+                closeReader(exception);
+            }
+        });
+    }
+
+    private void executeTask(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException exception) {
+            LOGGER.debug("The reader's context is closed", exception);
+        }
+    }
+
+    private long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    private void handleStatusReply(ValidatorConnection connection, CompletableFuture<ValidatorStatus> reply) {
+        int validatorIndex = connection.getValidatorIndex();
+        try {
+            ValidatorStatus status = ClientException.joinCall(reply);
+            if (status.getCheckpoint().isEmpty()) {
+                selector.handleStatus(validatorIndex, 0, getNowMillis());
+            } else {
+                verifyStatus(connection, ApiMessages.decodeCheckpoint(status.getCheckpoint()));
+            }
+        } catch (ClientException error) {
+            if (selector.handleStatusFailure(validatorIndex, getNowMillis())) {
+                recordError(validatorIndex, error, false);
+            }
+        } catch (MalformedException exception) {
+            handleInvalidReply(validatorIndex, exception);
+        }
+    }
+
+    /** Only a checkpoint above all known ones is worth a pairing check. */
+    private void verifyStatus(ValidatorConnection connection, Checkpoint checkpoint) {
+        int validatorIndex = connection.getValidatorIndex();
+        long endPosition = checkpoint.header().getEndPosition();
+        CompletableFuture<Boolean> verdict = endPosition > selector.getCertifiedPosition()
+                ? context.verifyCheckpoint(checkpoint)
+                : CompletableFuture.completedFuture(true);
+        runWhenDone(connection, verdict, () -> {
+            if (verdict.join()) {
+                selector.handleStatus(validatorIndex, endPosition, getNowMillis());
+            } else {
+                handleInvalidReply(validatorIndex, new MalformedException("the status has a forged checkpoint"));
+            }
+        });
+    }
+
+    /** Skips handler if the connection has been closed meanwhile. */
+    private void runWhenDone(ValidatorConnection connection, CompletableFuture<?> future, Runnable handler) {
+        future.whenComplete((result, failure) -> scheduleEvent(() -> {
+            if (connection.equals(connections.get(connection.getValidatorIndex()))) {
+                handler.run();
+            }
+        }));
+    }
+
+    private void handleInvalidReply(int validatorIndex, MalformedException cause) {
+        selector.handleFailure(validatorIndex, getNowMillis());
+        recordError(validatorIndex, ClientException.createForInvalidReply(validatorIndex, cause), true);
+    }
+
+    private void handleStreamEnd(int validatorIndex, ClientException error) {
+        selector.handleFailure(validatorIndex, getNowMillis());
+        recordError(
+                validatorIndex,
+                error,
+                error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED);
+    }
+
+    private void recordError(int validatorIndex, ClientException error, boolean isConclusiveIfPinned) {
+        LOGGER.debug("A reader's call failed: {}", error.getMessage());
+        lastError = error;
+        errors.addError(validatorIndex, error);
+        ClientException conclusive = isPinned && isConclusiveIfPinned ? error : errors.findConclusiveError();
+        if (conclusive != null) {
+            conclusiveError.set(conclusive);
+            errors.clear();
+        }
+    }
+
+    private final class Port implements ReaderPort {
+        @Override
+        public void requestStatus(int validatorIndex) {
+            ValidatorConnection connection = getConnection(validatorIndex);
+            CompletableFuture<ValidatorStatus> reply = connection.requestStatus(STATUS_TIMEOUT);
+            runWhenDone(connection, reply, () -> handleStatusReply(connection, reply));
+        }
+
+        @Override
+        public void openStream(int validatorIndex, long fromPosition) {
+            calls.put(
+                    validatorIndex,
+                    new EntryCall(
+                            context,
+                            ReaderDriver.this::scheduleEvent,
+                            getConnection(validatorIndex),
+                            fromPosition,
+                            block -> selector.handleBlock(validatorIndex, block, getNowMillis()),
+                            error -> handleStreamEnd(validatorIndex, error),
+                            cause -> handleInvalidReply(validatorIndex, cause)));
+        }
+
+        @Override
+        public void setStreamPaused(int validatorIndex, boolean isPaused) {
+            Objects.requireNonNull(calls.get(validatorIndex)).setPaused(isPaused);
+        }
+
+        @Override
+        public void closeStream(int validatorIndex) {
+            Objects.requireNonNull(calls.remove(validatorIndex)).close();
+        }
+
+        @Override
+        public void closeConnection(int validatorIndex) {
+            Objects.requireNonNull(connections.remove(validatorIndex)).close();
+        }
+
+        @Override
+        public void deliverBlock(EntryBlock block) {
+            errors.clear();
+            lastError = null;
+            conclusiveError.set(null);
+            blocks.add(block);
+        }
+
+        private ValidatorConnection getConnection(int validatorIndex) {
+            return connections.computeIfAbsent(
+                    validatorIndex, index -> context.openConnection(credentials, index, eventLoop));
+        }
+    }
+}

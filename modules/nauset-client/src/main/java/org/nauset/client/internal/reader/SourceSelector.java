@@ -1,0 +1,352 @@
+package org.nauset.client.internal.reader;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.reader.EntryBlock;
+import org.nauset.client.reader.ReaderStatistics;
+import org.nauset.protocol.block.BlockHeader;
+
+/**
+ * Decides which validators a reader streams from. Deterministic, and for one thread; times are milliseconds since the
+ * start. A source is a stream that covers the next missing position.
+ *
+ * <ul>
+ *   <li>STREAMING: there is one source, and a failed one is replaced at once. When the {@link DelayMeter delay} reaches
+ *       the timeout, the state becomes RACING.
+ *   <li>RACING: each block is taken from the first source that supplies it. At each step, slow sources are closed, since
+ *       they share the reader's link, and a wave of challengers is added if the delay has grown. When the delay is below the
+ *       timeout, the last supplier remains and the state becomes STREAMING. The same happens when no number of sources
+ *       helps; the reader's own link is then the limit, and the timeout grows.
+ * </ul>
+ *
+ * <p>In both states, a reader that is far behind distant validators also reads later ranges from other validators.
+ */
+final class SourceSelector {
+    /** Above the differences between honest validators; five steps and a poll interval stay below 3 s. */
+    private static final long STEP_MILLIS = 400;
+    /** Six doubling waves reach every standby of 150 validators; two more let the last streams deliver. */
+    private static final int MAX_WAVE_COUNT = 8;
+
+    private static final int TIMEOUT_GROWTH_FACTOR = 4;
+    private static final long MAX_TIMEOUT_MILLIS = 60_000;
+
+    /** Four times what one connection carries per round trip, which is wasted at a range's end. */
+    private static final long RANGE_BYTES = 8 << 20;
+    /** Default TCP buffers carry about 2 MiB per round trip, so one stream per this many milliseconds gives 1 Gbit/s. */
+    private static final long ROUND_TRIP_MILLIS_PER_STREAM = 16;
+
+    private static final int MAX_RANGE_COUNT = 10;
+    /** Sources pause at this many bytes that the application could take. */
+    private static final long MAX_DELIVERED_BYTES = 16 << 20;
+    /** Later ranges pause at this many buffered bytes. */
+    private static final long MAX_TOTAL_BYTES = 96 << 20;
+
+    private enum State {
+        STREAMING,
+        RACING
+    }
+
+    private final ReaderPort port;
+    private final StandbyPool pool;
+    private final BlockBuffer buffer;
+    private final DelayMeter meter = new DelayMeter();
+    /** By validator index, oldest first. */
+    private final Map<Integer, EntryStream> streams = new LinkedHashMap<>();
+
+    private State state = State.STREAMING;
+    private long timeoutMillis = STEP_MILLIS;
+    private int targetSourceCount = 1;
+    private int waveCount;
+    private long stepStartMillis;
+    private long waveDelayMillis;
+    /** The source that remains if the race ends now. */
+    private @Nullable EntryStream leader;
+    /** The entries in RANGE_BYTES, judged by the last block; 0 before the first. */
+    private long rangeEntryCount;
+
+    private int supplierIndex = -1;
+    private long raceCount;
+    private long failureCount;
+
+    /** @param validators in order of preference; the reader returns to the first preferredCount after a fault */
+    SourceSelector(
+            List<Integer> validators,
+            int preferredCount,
+            int faultBound,
+            long fromPosition,
+            ReaderPort port,
+            RandomGenerator random) {
+        this.port = port;
+        pool = new StandbyPool(validators, preferredCount, faultBound, port, random);
+        buffer = new BlockBuffer(fromPosition, port::deliverBlock);
+    }
+
+    /** Makes every decision. Call it after each event, and several times per step. */
+    void advanceTime(long nowMillis) {
+        boolean isBufferFull = buffer.getDeliveredBytes() >= MAX_DELIVERED_BYTES;
+        pool.pollLinks(nowMillis);
+        meter.updateDelay(buffer, isBufferFull, nowMillis);
+        closeFinishedRanges(nowMillis);
+        updateState(isBufferFull, nowMillis);
+        openSources(nowMillis);
+        openNextRange(nowMillis);
+        for (EntryStream stream : streams.values()) {
+            boolean isPaused = isSource(stream) ? isBufferFull : buffer.getTotalBytes() >= MAX_TOTAL_BYTES;
+            if (stream.isPaused != isPaused) {
+                stream.isPaused = isPaused;
+                port.setStreamPaused(stream.link.validatorIndex, isPaused);
+            }
+        }
+    }
+
+    /** @param certifiedPosition the end of the validator's checkpoint; verified if above getCertifiedPosition */
+    void handleStatus(int validatorIndex, long certifiedPosition, long nowMillis) {
+        ReaderLink link = pool.getLink(validatorIndex);
+        pool.recordStatus(link, certifiedPosition, nowMillis);
+        meter.recordProof(certifiedPosition, nowMillis);
+        if (state == State.STREAMING
+                && link.isPreferred
+                && !link.isSuspect(nowMillis)
+                && certifiedPosition >= link.expectedPosition
+                && streams.size() == 1) {
+            closeStreams(stream -> !stream.link.isPreferred);
+        }
+        link.expectedPosition = meter.getCertifiedPosition();
+    }
+
+    /** Returns false if the failure says nothing about the validator, because a paused stream blocks the reply. */
+    boolean handleStatusFailure(int validatorIndex, long nowMillis) {
+        EntryStream stream = streams.get(validatorIndex);
+        if (stream == null) {
+            handleFailure(validatorIndex, nowMillis);
+            return true;
+        }
+        // On a slow link the reply waits behind entries, so only its own failure or a race ends a stream.
+        pool.repeatStatusRequest(stream.link, nowMillis);
+        return !stream.isPaused;
+    }
+
+    /** The validator has ended its stream or sent invalid data. */
+    void handleFailure(int validatorIndex, long nowMillis) {
+        failureCount++;
+        closeStreams(stream -> stream.link.validatorIndex == validatorIndex);
+        pool.disconnectLink(pool.getLink(validatorIndex), nowMillis);
+    }
+
+    /** @param block the stream's next block, whole and verified */
+    void handleBlock(int validatorIndex, EntryBlock block, long nowMillis) {
+        EntryStream stream = Objects.requireNonNull(streams.get(validatorIndex));
+        BlockHeader header = block.checkpoint().header();
+        boolean isSource = isSource(stream);
+        meter.recordProof(header.getEndPosition(), nowMillis);
+        long progressMillis = stream.recordBlock(header);
+        if (buffer.addBlock(block)) {
+            meter.recordProgress(progressMillis);
+            if (isSource) {
+                leader = stream;
+                supplierIndex = validatorIndex;
+            }
+        }
+        stream.link.failureCount = 0;
+        rangeEntryCount = Math.max(
+                header.entryCount(), RANGE_BYTES * header.entryCount() / BlockBuffer.computeEncodedBytes(header));
+    }
+
+    void handleConsumption(BlockHeader header) {
+        buffer.recordConsumption(header);
+    }
+
+    long getCertifiedPosition() {
+        return meter.getCertifiedPosition();
+    }
+
+    ReaderStatistics createStatistics(long nowMillis) {
+        return new ReaderStatistics(
+                meter.getCertifiedPosition(),
+                meter.computeLagMillis(buffer.getConsumedPosition(), nowMillis),
+                buffer.getTotalBytes(),
+                supplierIndex,
+                streams.size(),
+                (int) pool.listConnectedLinks().filter(link -> link.hasReplied).count(),
+                raceCount,
+                failureCount);
+    }
+
+    private void updateState(boolean isBufferFull, long nowMillis) {
+        if (meter.computeLagMillis(buffer.getReceivedPosition(), nowMillis) < STEP_MILLIS) {
+            timeoutMillis = STEP_MILLIS;
+        }
+        boolean isLate = !isBufferFull && meter.getDelayMillis() >= timeoutMillis;
+        if (state == State.STREAMING) {
+            if (isLate
+                    && !listCandidates(buffer.getReceivedPosition(), nowMillis).isEmpty()) {
+                state = State.RACING;
+                raceCount++;
+                leader = null;
+                startStep(true, nowMillis);
+            }
+        } else if (nowMillis - stepStartMillis >= STEP_MILLIS) {
+            if (!isLate) {
+                finishRace(nowMillis);
+            } else if (waveCount < MAX_WAVE_COUNT) {
+                long progressMillis = listSources().stream()
+                        .mapToLong(stream -> stream.stepProgressMillis)
+                        .sum();
+                closeSlowSources(nowMillis);
+                startStep(progressMillis < STEP_MILLIS, nowMillis);
+            } else {
+                timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, timeoutMillis * TIMEOUT_GROWTH_FACTOR);
+                meter.resetDelay();
+                finishRace(nowMillis);
+            }
+        }
+    }
+
+    /** Keeps the fastest source, and those whose first block is too recent for a measurement. */
+    private void closeSlowSources(long nowMillis) {
+        List<EntryStream> slowSources = listSources().stream()
+                .filter(stream -> stream.isMeasured)
+                .sorted(Comparator.comparingLong(stream -> -stream.stepProgressMillis))
+                .skip(1)
+                .filter(stream -> stream.stepProgressMillis < DelayMeter.MIN_SPEED * STEP_MILLIS)
+                .toList();
+        rejectSources(slowSources, nowMillis);
+    }
+
+    /** @param isLinkIdle whether all sources together supplied less than the load, so that more cannot crowd them out */
+    private void startStep(boolean isLinkIdle, long nowMillis) {
+        stepStartMillis = nowMillis;
+        listSources().forEach(EntryStream::startStep);
+        targetSourceCount = Math.max(1, listSources().size());
+        if (waveCount == 0 || meter.getDelayMillis() >= waveDelayMillis + STEP_MILLIS / 2) {
+            waveDelayMillis = meter.getDelayMillis();
+            targetSourceCount += isLinkIdle ? 1 << waveCount : 2;
+            waveCount++;
+        }
+    }
+
+    private void finishRace(long nowMillis) {
+        state = State.STREAMING;
+        waveCount = 0;
+        targetSourceCount = 1;
+        // Only a source that started before the leader has shown that it is worse.
+        rejectSources(
+                listSources().stream()
+                        .takeWhile(stream -> !stream.equals(leader))
+                        .toList(),
+                nowMillis);
+        long endPosition = leader == null ? Long.MAX_VALUE : leader.endPosition;
+        closeStreams(stream -> isSource(stream) && stream.endPosition <= endPosition && !stream.equals(leader));
+    }
+
+    private void closeFinishedRanges(long nowMillis) {
+        if (state == State.RACING && leader != null && leader.endPosition <= buffer.getReceivedPosition()) {
+            meter.resetDelay();
+            finishRace(nowMillis);
+        }
+        closeStreams(stream -> Math.max(stream.position, buffer.getReceivedPosition()) >= stream.endPosition);
+    }
+
+    private void rejectSources(List<EntryStream> sources, long nowMillis) {
+        closeStreams(sources::contains);
+        sources.forEach(stream -> pool.disconnectLink(stream.link, nowMillis));
+    }
+
+    private void openSources(long nowMillis) {
+        long position = buffer.getReceivedPosition();
+        for (int sourceCount = listSources().size(); sourceCount < targetSourceCount; sourceCount++) {
+            // Only the first source may be a validator that has not shown the position.
+            List<ReaderLink> candidates = listCandidates(sourceCount == 0 ? -1 : position, nowMillis);
+            if (candidates.isEmpty()) {
+                return;
+            }
+            long endPosition = streams.values().stream()
+                    .mapToLong(stream -> isSource(stream) ? stream.endPosition : stream.position)
+                    .reduce(buffer.getGapEndPosition(), Math::min);
+            // Liars can be the nearest validators, so later challengers are the newest standbys, which are random.
+            ReaderLink link = waveCount < 2
+                    ? candidates.get(0)
+                    : Collections.max(candidates, Comparator.comparingLong(candidate -> candidate.connectMillis));
+            EntryStream stream = openStream(link, position, endPosition);
+            leader = leader == null ? stream : leader;
+        }
+    }
+
+    /** Limits the open-ended streams to one more range, and gives the rest to another validator. */
+    private void openNextRange(long nowMillis) {
+        List<EntryStream> lastStreams = streams.values().stream()
+                .filter(stream -> stream.endPosition == Long.MAX_VALUE)
+                .toList();
+        if (lastStreams.isEmpty() || rangeEntryCount == 0) {
+            return;
+        }
+        long position = rangeEntryCount
+                + lastStreams.stream()
+                        .mapToLong(stream -> stream.position)
+                        .reduce(buffer.getReceivedPosition(), Math::max);
+        // The backlog of a failover is not split: progress in a later range would conceal the delay of the first.
+        long minBacklogCount = isSource(lastStreams.get(0)) ? MAX_RANGE_COUNT * rangeEntryCount : 0;
+        if (position + minBacklogCount >= meter.getCertifiedPosition()
+                || position - buffer.getConsumedPosition() >= MAX_TOTAL_BYTES / RANGE_BYTES * rangeEntryCount) {
+            return;
+        }
+        List<ReaderLink> candidates = listCandidates(position, nowMillis);
+        long roundTripMillis = streams.values().stream()
+                .mapToLong(stream -> stream.link.roundTripMillis)
+                .reduce(ReaderLink.UNKNOWN_ROUND_TRIP, Math::min);
+        if (!candidates.isEmpty()
+                && roundTripMillis != ReaderLink.UNKNOWN_ROUND_TRIP
+                && streams.size() < Math.min(MAX_RANGE_COUNT, 1 + roundTripMillis / ROUND_TRIP_MILLIS_PER_STREAM)) {
+            lastStreams.forEach(stream -> stream.endPosition = position);
+            openStream(candidates.get(0), position, Long.MAX_VALUE);
+        }
+    }
+
+    /** The idle links that have certified position, preferred and near ones first; if all are suspect, the oldest suspect. */
+    private List<ReaderLink> listCandidates(long position, long nowMillis) {
+        List<ReaderLink> links = pool.listConnectedLinks()
+                .filter(link -> link.certifiedPosition > position && !streams.containsKey(link.validatorIndex))
+                .sorted(Comparator.comparingLong(link -> link.isPreferred ? -1 : link.roundTripMillis))
+                .toList();
+        List<ReaderLink> trustedLinks =
+                links.stream().filter(link -> !link.isSuspect(nowMillis)).toList();
+        return trustedLinks.isEmpty()
+                ? links.stream().min(Comparator.comparingLong(link -> link.suspectUntilMillis)).stream()
+                        .toList()
+                : trustedLinks;
+    }
+
+    private EntryStream openStream(ReaderLink link, long position, long endPosition) {
+        EntryStream stream = new EntryStream(link, position, endPosition);
+        streams.put(link.validatorIndex, stream);
+        port.openStream(link.validatorIndex, position);
+        return stream;
+    }
+
+    private void closeStreams(Predicate<EntryStream> condition) {
+        for (EntryStream stream : streams.values().stream().filter(condition).toList()) {
+            streams.remove(stream.link.validatorIndex);
+            port.closeStream(stream.link.validatorIndex);
+        }
+        if (leader != null && !streams.containsValue(leader)) {
+            leader = listSources().stream()
+                    .max(Comparator.comparingLong(stream -> stream.position))
+                    .orElse(null);
+        }
+    }
+
+    private List<EntryStream> listSources() {
+        return streams.values().stream().filter(this::isSource).toList();
+    }
+
+    private boolean isSource(EntryStream stream) {
+        return stream.position <= buffer.getReceivedPosition();
+    }
+}

@@ -21,15 +21,17 @@ import org.nauset.protocol.unit.SignedHeader;
  * before the core is built, then call observeMessage before each message and runStep after each step.
  */
 public final class Adversary {
-    private record ScheduledLie(Fault fault, Lie lie) {}
+    private record ScheduledBehavior(Fault fault, ByzantineBehavior behavior) {}
 
     private final ClusterContext cluster;
     private final int ownIndex;
     private final Map<Integer, SigningKey> colluderKeys;
     private final List<Fault> faults;
     private final DoubleSupplier faultTimeSeconds;
+    private final MemberAccess member;
+    private final ClientTreatment clientTreatment = new ClientTreatment(this::isActive);
     private final Random random;
-    private List<ScheduledLie> lies = List.of();
+    private List<ScheduledBehavior> behaviors = List.of();
 
     /**
      * @param colluderKeys the validator key of every liar, by index
@@ -40,14 +42,17 @@ public final class Adversary {
             ClusterContext cluster,
             int ownIndex,
             Map<Integer, SigningKey> colluderKeys,
+            MemberAccess member,
             List<Fault> faults,
             DoubleSupplier faultTimeSeconds,
             long seed) {
         this.cluster = cluster;
         this.ownIndex = ownIndex;
         this.colluderKeys = colluderKeys;
+        this.member = member;
         this.faults = faults.stream()
                 .filter(fault -> fault.action().isLying() && fault.validators().contains(ownIndex))
+                .map(fault -> resolveStaggeredFork(fault, ownIndex))
                 .toList();
         this.faultTimeSeconds = faultTimeSeconds;
         random = new Random(seed);
@@ -61,40 +66,48 @@ public final class Adversary {
     }
 
     public CorePorts decoratePorts(CorePorts ports) {
-        LieContext context = new LieContext(cluster, ownIndex, colluderKeys, ports, random);
-        lies = faults.stream()
-                .map(fault -> new ScheduledLie(fault, createLie(fault, context)))
+        AdversaryContext context = new AdversaryContext(cluster, ownIndex, colluderKeys, ports, random);
+        behaviors = faults.stream()
+                .map(fault -> new ScheduledBehavior(fault, createBehavior(fault, context)))
                 .toList();
         return new CorePorts(
                 decorateClock(ports.clock()),
                 ports.tasks(),
-                new LyingNetwork(context, this::listActiveLies),
+                new LyingNetwork(context, this::listActiveBehaviors),
                 ports.store(),
-                new LyingEnvelopeQueue(ports.envelopes(), this::listActiveLies),
+                new LyingEnvelopeQueue(ports.envelopes(), this::listActiveBehaviors),
                 block -> {
                     ports.blockListener().handleCertifiedBlock(block);
-                    lies.forEach(lie -> lie.lie().observeBlock(block));
+                    behaviors.forEach(behavior -> behavior.behavior().observeBlock(block));
                 },
                 (admitted, selected) -> {
                     List<SignedHeader> parents = ports.parentOverride().selectParents(admitted, selected);
-                    for (Lie lie : listActiveLies()) {
-                        parents = lie.selectParents(admitted, parents);
+                    for (ByzantineBehavior behavior : listActiveBehaviors()) {
+                        parents = behavior.selectParents(admitted, parents);
                     }
                     return parents;
                 });
     }
 
-    public ServerInterceptor createClientInterceptor() {
-        return new FalseClientResponses(() -> isActive(FaultAction.FALSE_RESPONSE));
+    public ClientTreatment getClientTreatment() {
+        return clientTreatment;
+    }
+
+    public List<ServerInterceptor> createClientInterceptors() {
+        return List.of(
+                new FalseClientResponses(clientTreatment::falsifiesResponses), new ServiceDenial(clientTreatment));
     }
 
     public void observeMessage(int peer, VerifiedMessage message) {
-        listActiveLies().forEach(lie -> lie.observeMessage(peer, message));
+        listActiveBehaviors().forEach(behavior -> behavior.observeMessage(peer, message));
     }
 
     /** Returns the monotonic milliseconds by which to call it again. */
     public long runStep() {
-        return listActiveLies().stream().mapToLong(Lie::runStep).min().orElse(Long.MAX_VALUE);
+        return listActiveBehaviors().stream()
+                .mapToLong(ByzantineBehavior::runStep)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private boolean isActive(FaultAction action) {
@@ -102,11 +115,11 @@ public final class Adversary {
                 .anyMatch(fault -> fault.action() == action && fault.isActiveAt(faultTimeSeconds.getAsDouble()));
     }
 
-    private List<Lie> listActiveLies() {
+    private List<ByzantineBehavior> listActiveBehaviors() {
         double seconds = faultTimeSeconds.getAsDouble();
-        return lies.stream()
-                .filter(lie -> lie.fault().isActiveAt(seconds))
-                .map(ScheduledLie::lie)
+        return behaviors.stream()
+                .filter(behavior -> behavior.fault().isActiveAt(seconds))
+                .map(ScheduledBehavior::behavior)
                 .toList();
     }
 
@@ -120,8 +133,8 @@ public final class Adversary {
             @Override
             public long getWallMillis() {
                 long wallMillis = clock.getWallMillis();
-                for (Lie lie : listActiveLies()) {
-                    wallMillis = lie.rewriteWallMillis(wallMillis);
+                for (ByzantineBehavior behavior : listActiveBehaviors()) {
+                    wallMillis = behavior.rewriteWallMillis(wallMillis);
                 }
                 return wallMillis;
             }
@@ -144,18 +157,38 @@ public final class Adversary {
         };
     }
 
-    private static Lie createLie(Fault fault, LieContext context) {
+    /** A staggered fork is a fork that each validator starts delay_ms after the one before it. */
+    private static Fault resolveStaggeredFork(Fault fault, int ownIndex) {
+        if (fault.action() != FaultAction.STAGGERED_FORK) {
+            return fault;
+        }
+        double atSeconds = fault.atSeconds() + fault.validators().indexOf(ownIndex) * (fault.delayMs() / 1000.0);
+        return Fault.createLie(
+                Math.min(atSeconds, fault.untilSeconds()),
+                fault.untilSeconds(),
+                FaultAction.FORK,
+                fault.validators(),
+                fault.conflictingUnitCount());
+    }
+
+    private ByzantineBehavior createBehavior(Fault fault, AdversaryContext context) {
         return switch (fault.action()) {
-            case FORK -> new ForkLie(context, fault.conflictingUnitCount());
-            case FORK_BOMB -> new ForkBombLie(context, fault.validators(), fault.conflictingUnitCount());
-            case WITHHOLD -> new WithholdLie(context);
-            case SPLIT_VOTES -> new SplitVotesLie(context, fault.validators());
-            case CENSOR -> new CensorLie();
-            case FORGE -> new ForgeLie(context);
-            case FALSE_RESPONSE -> new FalseResponseLie(context);
-            case FLOOD -> new FloodLie(context);
-            // The decorated keys do all of this one.
-            case BAD_SHARES -> new Lie() {};
+            case FORK -> new ForkBehavior(context, fault.conflictingUnitCount());
+            case FORK_BOMB -> new ForkBombBehavior(context, fault.validators(), fault.conflictingUnitCount());
+            case WITHHOLD -> new WithholdBehavior(context);
+            case SPLIT_VOTES -> new SplitVotesBehavior(context, fault.validators());
+            case CENSOR -> new CensorBehavior();
+            case FORGE -> new ForgeBehavior(context);
+            case FALSE_RESPONSE -> new FalseResponseBehavior(context);
+            case FLOOD -> new FloodBehavior(context);
+            case SILENT_RELAY -> new SilentRelayBehavior(context);
+            case SLOW_SERVICE -> new SlowServiceBehavior(context, fault, faultTimeSeconds);
+            case FORGED_COPIES -> new ForgedCopiesBehavior(context);
+            case UNORDERED_COPIES -> new UnorderedCopiesBehavior(context);
+            case ALTERNATE_ENROLMENTS -> new AlternateEnrolmentsBehavior(context, member);
+            // The decorated keys and the ClientTreatment do all of these.
+            case BAD_SHARES, CENSOR_GATEWAYS, CENSOR_SEQUENCES, FALSE_REFUSAL, WITHHOLD_RECEIPTS ->
+                new ByzantineBehavior() {};
             default ->
                 throw new IllegalArgumentException("action=" + fault.action().getName() + " is not a lying action");
         };

@@ -1,24 +1,20 @@
 package org.nauset.lab.adversary;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.stream.Stream;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.ProtocolParameters;
-import org.nauset.protocol.unit.UnitPayload;
 
 /** Recent validly signed envelopes from honest units, as material for replays and forgeries. */
 final class EnvelopePool {
     private static final int MAX_ENVELOPE_COUNT = 8192;
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final Deque<Envelope> envelopes = new ArrayDeque<>();
 
-    EnvelopePool(LieContext context) {
+    EnvelopePool(AdversaryContext context) {
         this.context = context;
     }
 
@@ -35,22 +31,5 @@ final class EnvelopePool {
     /** Newest first. */
     Stream<Envelope> streamEnvelopes() {
         return envelopes.stream();
-    }
-
-    /** The longest prefix of candidates that fits in one unit. */
-    List<Envelope> fillUnit(Stream<Envelope> candidates) {
-        ProtocolParameters parameters = context.cluster().getParameters();
-        List<Envelope> content = new ArrayList<>();
-        long byteCount = 0;
-        long instructionCount = 0;
-        for (Envelope envelope : candidates.limit(parameters.maxUnitEnvelopes()).toList()) {
-            byteCount += UnitPayload.getFramedBytes(envelope);
-            instructionCount += envelope.getPayloads().size();
-            if (byteCount > parameters.maxUnitBytes() || instructionCount > parameters.maxUnitInstructions()) {
-                break;
-            }
-            content.add(envelope);
-        }
-        return content;
     }
 }

@@ -9,13 +9,13 @@ import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.envelope.Envelope;
 
-/** Lets the active lies rewrite each unit's content, and tells the real queue at once that its envelopes are done. */
+/** Lets the active behaviors rewrite each unit's content, and tells the real queue at once that its envelopes are done. */
 final class LyingEnvelopeQueue extends ForwardingEnvelopeQueue {
-    private final Supplier<List<Lie>> activeLies;
+    private final Supplier<List<ByzantineBehavior>> activeBehaviors;
 
-    LyingEnvelopeQueue(EnvelopeQueue queue, Supplier<List<Lie>> activeLies) {
+    LyingEnvelopeQueue(EnvelopeQueue queue, Supplier<List<ByzantineBehavior>> activeBehaviors) {
         super(queue);
-        this.activeLies = activeLies;
+        this.activeBehaviors = activeBehaviors;
     }
 
     @Override
@@ -24,8 +24,8 @@ final class LyingEnvelopeQueue extends ForwardingEnvelopeQueue {
         if (!envelopes.isEmpty()) {
             super.completeEnvelopes(envelopes, Collections.nCopies(envelopes.size(), EnvelopeOutcome.UNKNOWN));
         }
-        for (Lie lie : activeLies.get()) {
-            envelopes = lie.rewriteEnvelopes(envelopes);
+        for (ByzantineBehavior behavior : activeBehaviors.get()) {
+            envelopes = behavior.rewriteEnvelopes(envelopes);
         }
         return envelopes;
     }

@@ -9,15 +9,15 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Passes each outgoing message through the active lies, and never exposes or cuts off a colluder. */
+/** Passes each outgoing message through the active behaviors, and never exposes or cuts off a colluder. */
 final class LyingNetwork extends ForwardingPeerNetwork {
-    private final LieContext context;
-    private final Supplier<List<Lie>> activeLies;
+    private final AdversaryContext context;
+    private final Supplier<List<ByzantineBehavior>> activeBehaviors;
 
-    LyingNetwork(LieContext context, Supplier<List<Lie>> activeLies) {
+    LyingNetwork(AdversaryContext context, Supplier<List<ByzantineBehavior>> activeBehaviors) {
         super(context.ports().network());
         this.context = context;
-        this.activeLies = activeLies;
+        this.activeBehaviors = activeBehaviors;
     }
 
     @Override
@@ -26,7 +26,7 @@ final class LyingNetwork extends ForwardingPeerNetwork {
                 .sendMessage(peerIndex, message);
     }
 
-    /** Keeps the shared encoding of a broadcast where the lies leave the message as it is. */
+    /** Keeps the shared encoding of a broadcast where the behaviors leave the message as it is. */
     @Override
     public void broadcast(PeerMessage message) {
         BitSet unchangedPeers = new BitSet();
@@ -59,9 +59,9 @@ final class LyingNetwork extends ForwardingPeerNetwork {
                 last.sendMessage(peer, message);
             }
         };
-        for (Lie lie : activeLies.get()) {
+        for (ByzantineBehavior behavior : activeBehaviors.get()) {
             MessageSender next = sender;
-            sender = (peer, message) -> lie.sendMessage(peer, message, next);
+            sender = (peer, message) -> behavior.sendMessage(peer, message, next);
         }
         return sender;
     }

@@ -14,10 +14,16 @@ import org.nauset.lab.history.ViolationLog;
 public final class HistoryChecker {
     private final int gatewayCount;
     private final Set<Integer> honestValidators;
+    private final Set<Integer> enrollingMembers;
     private final boolean hasRetention;
 
-    /** @param hasRetention true if validators may have deleted old entries */
-    public HistoryChecker(int gatewayCount, Set<Integer> honestValidators, boolean hasRetention) {
+    /**
+     * @param enrollingMembers the members whose lying validators enrol further gateways
+     * @param hasRetention true if validators may have deleted old entries
+     */
+    public HistoryChecker(
+            int gatewayCount, Set<Integer> honestValidators, Set<Integer> enrollingMembers, boolean hasRetention) {
+        this.enrollingMembers = enrollingMembers;
         this.gatewayCount = gatewayCount;
         this.honestValidators = new TreeSet<>(honestValidators);
         this.hasRetention = hasRetention;
@@ -50,6 +56,11 @@ public final class HistoryChecker {
         if (order.endPosition() == 0) {
             violations.addViolation("the longest order has endPosition=0, so the run checked nothing");
         }
+        order.otherClientMembers().stream()
+                .filter(memberIndex -> !enrollingMembers.contains(memberIndex))
+                .forEach(memberIndex -> violations.addViolation(
+                        "the order has an entry of member=%d from a client that is not a gateway of the run",
+                        memberIndex));
         history.readers().forEach(reader -> OrderChecker.checkReader(reader, order, violations));
         List<GatewayHistory> checkedGateways = gateways.stream()
                 .filter(gateway -> hasFinalQuorum || gateway.lastPosition() < order.endPosition())

@@ -11,6 +11,7 @@ import org.nauset.lab.history.ShardHistory;
 import org.nauset.lab.history.ViolationLog;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.ShardMeasurements;
+import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.Phase;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
@@ -59,7 +60,11 @@ public final class MergeCommand implements Callable<Integer> {
         boolean hasRetention = scenario.validatorSettings().containsKey("retention_bytes");
         RunMeasurements measurements = new RunMeasurements(scenario.load(), shards);
         boolean hasFinalQuorum = history.hasCheckpointAfter(measurements.computeActiveUntilUnixMillis());
-        int uncheckedGatewayCount = new HistoryChecker(scenario.gatewayCount(), honestValidators, hasRetention)
+        int uncheckedGatewayCount = new HistoryChecker(
+                        scenario.gatewayCount(),
+                        honestValidators,
+                        scenario.findValidators(FaultAction.ALTERNATE_ENROLMENTS),
+                        hasRetention)
                 .checkHistory(history, hasFinalQuorum, violationLog);
         checkReaders(scenario, history.readers(), violationLog);
         checkShards(scenario, shards, history.shards(), violationLog);

@@ -10,6 +10,7 @@ import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.lab.adversary.Adversary;
+import org.nauset.lab.adversary.MemberAccess;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -29,10 +30,13 @@ final class LyingExtensions extends FaultExtensions {
                 colluderKeys.put(index, Ed25519Keys.createSigningKey(seed));
             }
         }
+        byte[] memberSeed =
+                cluster.memberSecrets().get(validatorIndex).memberSeed().toByteArray();
         adversary = new Adversary(
                 new ClusterContext(cluster.genesis(), new NativeSignatureSchemes()),
                 validatorIndex,
                 colluderKeys,
+                new MemberAccess(Ed25519Keys.createSigningKey(memberSeed), Ed25519Keys::createSigningKey, (_, _) -> {}),
                 scenario.faults(),
                 clock::getFaultTimeSeconds,
                 computeSeed(scenario, validatorIndex));
@@ -60,6 +64,6 @@ final class LyingExtensions extends FaultExtensions {
 
     @Override
     public List<ServerInterceptor> getInterceptors() {
-        return List.of(adversary.createClientInterceptor());
+        return adversary.createClientInterceptors();
     }
 }

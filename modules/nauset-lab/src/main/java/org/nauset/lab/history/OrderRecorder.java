@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.nauset.protocol.block.Entry;
@@ -18,6 +20,7 @@ public final class OrderRecorder {
     private final ViolationLog violations = new ViolationLog();
     private final AtomicLongArray gatewayEntryCounts;
     private final AtomicLongArray gatewayHashes;
+    private final Set<Integer> otherClientMembers = ConcurrentHashMap.newKeySet();
     /** Guarded by this. About 100 bytes per block: 7 MB after an hour at 20 blocks per second. */
     private final NavigableMap<Long, BlockDigest> blocksByFirstPosition = new TreeMap<>();
 
@@ -56,9 +59,7 @@ public final class OrderRecorder {
         long hash = EntryHashes.computeHash(entry.computeLeaf());
         int gatewayIndex = gateways.findIndex(entry.clientId());
         if (gatewayIndex < 0) {
-            violations.addViolation(
-                    "validator=%d has kind=%s at position=%d from clientId=%s, which is not a gateway of the run",
-                    validatorIndex, entry.kind(), entry.position(), entry.clientId());
+            otherClientMembers.add(entry.memberIndex());
         } else {
             gatewayEntryCounts.incrementAndGet(gatewayIndex);
             gatewayHashes.addAndGet(gatewayIndex, hash);
@@ -92,6 +93,7 @@ public final class OrderRecorder {
                 segments,
                 copyToList(gatewayEntryCounts),
                 copyToList(gatewayHashes),
+                List.copyOf(otherClientMembers),
                 violations.getViolations());
     }
 

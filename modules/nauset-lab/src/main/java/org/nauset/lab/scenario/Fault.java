@@ -10,9 +10,10 @@ import java.util.List;
  * @param untilSeconds {@link #NO_END_SECONDS} if the fault lasts to the end
  * @param peers network actions: the other end of the affected links; empty means every other validator
  * @param gateways gateway_restart: see {@link Scenario#isGatewayAffected}
- * @param conflictingUnitCount fork and fork_bomb: how many conflicting units the validator signs
+ * @param conflictingUnitCount fork, fork_bomb and staggered_fork: how many conflicting units the validator signs
  * @param lossPercent packet_loss: the probability that a packet is lost
- * @param delayMs slow_disk: added to each fsync
+ * @param delayMs slow_disk: added to each fsync; slow_service: the longest delay; staggered_fork: the time between
+ *     two forkers
  * @param skewMs clock_skew: added to the wall clock
  * @param rollbackSeconds disk_rollback: the age of the restored backup at {@code atSeconds}
  */
@@ -31,6 +32,9 @@ public record Fault(
 
     /** About 32 years: later than any run, and without overflow when converted to nanoseconds. */
     public static final double NO_END_SECONDS = 1e9;
+
+    /** Near the timeout of a gateway. */
+    private static final int SIMULATED_DELAY_MS = 800;
 
     public Fault {
         checkRange("at_seconds", atSeconds, 0, NO_END_SECONDS);
@@ -52,7 +56,17 @@ public record Fault(
     public static Fault createLie(
             double atSeconds, double untilSeconds, FaultAction action, List<Integer> liars, int conflictingUnitCount) {
         return new Fault(
-                atSeconds, untilSeconds, action, liars, List.of(), List.of(), conflictingUnitCount, 0, 0, 0, 0);
+                atSeconds,
+                untilSeconds,
+                action,
+                liars,
+                List.of(),
+                List.of(),
+                conflictingUnitCount,
+                0,
+                SIMULATED_DELAY_MS,
+                0,
+                0);
     }
 
     public boolean hasEnd() {

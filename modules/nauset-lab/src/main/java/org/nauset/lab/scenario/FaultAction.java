@@ -24,7 +24,17 @@ public enum FaultAction {
     FORGE(Category.LYING),
     BAD_SHARES(Category.LYING),
     FALSE_RESPONSE(Category.LYING),
-    FLOOD(Category.LYING);
+    FLOOD(Category.LYING),
+    STAGGERED_FORK(Category.LYING),
+    SILENT_RELAY(Category.LYING),
+    CENSOR_GATEWAYS(Category.LYING),
+    CENSOR_SEQUENCES(Category.LYING),
+    SLOW_SERVICE(Category.LYING),
+    FALSE_REFUSAL(Category.LYING),
+    WITHHOLD_RECEIPTS(Category.LYING),
+    FORGED_COPIES(Category.LYING),
+    UNORDERED_COPIES(Category.LYING),
+    ALTERNATE_ENROLMENTS(Category.LYING);
 
     /** Only a LYING action makes a validator dishonest. */
     public enum Category {

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -129,6 +131,14 @@ public record Scenario(
                 .filter(fault -> fault.action() != FaultAction.GATEWAY_RESTART
                         && fault.validators().contains(validatorIndex))
                 .toList();
+    }
+
+    /** Returns the validators that any fault with {@code action} lists. */
+    public Set<Integer> findValidators(FaultAction action) {
+        return faults.stream()
+                .filter(fault -> fault.action() == action)
+                .flatMap(fault -> fault.validators().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether the validator has no lying action at any time. A crashed validator is honest. */

@@ -25,6 +25,7 @@ import org.nauset.lab.history.UnreceiptedRecorder;
 import org.nauset.lab.history.ViolationLog;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -168,8 +169,8 @@ class HistoryCheckerTest {
         RunHistory history = createHistory(SENT, List.of(readOrder(0, order), readOrder(1, order)));
         ViolationLog violations = new ViolationLog();
 
-        int uncheckedCount =
-                new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), false).checkHistory(history, false, violations);
+        int uncheckedCount = new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), Set.of(3), false)
+                .checkHistory(history, false, violations);
 
         assertThat(uncheckedCount).isEqualTo(1);
         assertThat(violations.getViolations().count()).isZero();
@@ -189,6 +190,19 @@ class HistoryCheckerTest {
                         new RunHistory(history.shards(), readers, history.orders(), List.of(), history.reports()),
                         false))
                 .containsExactly("reader=1 and validator=0 conflict in the block at position=20");
+    }
+
+    @Test
+    void acceptsAnUnknownClientOnlyOfAnEnrollingMember() {
+        OrderRecorder recorder = new OrderRecorder(0, GATEWAYS);
+        Lists.partition(createEntries(SENT), BLOCK_ENTRY_COUNT).forEach(recorder::recordBlock);
+        recorder.recordBlock(IntStream.range(0, 2)
+                .mapToObj(i -> new Entry(ENTRY_COUNT + i, EntryKind.INSTRUCTION, 2 + i, Digest.ZERO, 0, 0, Bytes.EMPTY))
+                .toList());
+        assertThat(checkRun(SENT, List.of(recorder.createDigest(0, 0), readOrder(1, SENT))))
+                .singleElement()
+                .asString()
+                .contains("member=2");
     }
 
     private static List<Instruction> editOrder(Consumer<List<Instruction>> edit) {
@@ -267,7 +281,8 @@ class HistoryCheckerTest {
 
     private static List<String> checkHistory(RunHistory history, boolean hasRetention) {
         ViolationLog violations = new ViolationLog();
-        new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), hasRetention).checkHistory(history, true, violations);
+        new HistoryChecker(GATEWAY_COUNT, Set.of(0, 1), Set.of(3), hasRetention)
+                .checkHistory(history, true, violations);
         return violations.getViolations().descriptions();
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.adversary.Adversary;
+import org.nauset.lab.adversary.MemberAccess;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.check.SigningChecker;
@@ -129,6 +130,11 @@ public final class SimulatedCluster {
                         keys.clusterContext(),
                         validatorIndex,
                         colluderKeys,
+                        new MemberAccess(
+                                keys.memberKeys().get(validatorIndex),
+                                keys.suite()::createSigningKey,
+                                (identity, envelope) ->
+                                        ledger.registerClient(identity).recordSignedEnvelope(envelope)),
                         lies,
                         () -> (double) context.getNowMicros() / EventScheduler.MICROS_PER_SECOND,
                         context.random().nextLong());

@@ -174,6 +174,9 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         ClientRegistry registry = getComponents().core().getClientRegistry();
         long submittedMicros = context.getNowMicros();
         for (Envelope envelope : envelopes) {
+            if (adversary != null && adversary.getClientTreatment().dropsEnvelope(envelope)) {
+                continue;
+            }
             ClientRecord client = registry.findClient(envelope.getClientId());
             if (client != null || envelope.getKind().isRegistration()) {
                 queue.submitEnvelope(

@@ -21,7 +21,10 @@ public enum SignatureSuite {
     }
 
     public SigningKey generateSigningKey(SeededRandom random) {
-        byte[] seed = random.drawBytes(Ed25519Keys.SEED_SIZE_BYTES).toByteArray();
+        return createSigningKey(random.drawBytes(Ed25519Keys.SEED_SIZE_BYTES).toByteArray());
+    }
+
+    public SigningKey createSigningKey(byte[] seed) {
         return this == FAST ? FastSignatureSchemes.createSigningKey(seed) : Ed25519Keys.createSigningKey(seed);
     }
 

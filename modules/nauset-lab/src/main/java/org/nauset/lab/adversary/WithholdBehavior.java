@@ -10,16 +10,16 @@ import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.unit.Unit;
 
 /** Sends each own unit to the colluders and three honest peers only, and gives honest peers no shares or attestations. */
-final class WithholdLie implements Lie {
+final class WithholdBehavior implements ByzantineBehavior {
     private static final int RECIPIENT_COUNT = 3;
     /** Recipients that get every unit for this long see no gap, and so link the units. */
     private static final int RECIPIENT_ROUNDS = 64;
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final List<Integer> honestPeers;
     private long nextShuffleRound;
 
-    WithholdLie(LieContext context) {
+    WithholdBehavior(AdversaryContext context) {
         this.context = context;
         honestPeers = new ArrayList<>(context.listHonestPeers());
     }

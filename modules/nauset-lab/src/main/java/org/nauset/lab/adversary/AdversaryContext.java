@@ -1,11 +1,14 @@
 package org.nauset.lab.adversary;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.PeerMessage;
@@ -16,6 +19,9 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
@@ -23,12 +29,12 @@ import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * What a lie knows and can use.
+ * What a behavior knows and can use.
  *
  * @param ports the undecorated ports
  * @param colluderKeys the validator keys of all liars, this one included
  */
-record LieContext(
+record AdversaryContext(
         ClusterContext cluster, int ownIndex, Map<Integer, SigningKey> colluderKeys, CorePorts ports, Random random) {
     boolean isColluder(int validatorIndex) {
         return colluderKeys.containsKey(validatorIndex);
@@ -52,6 +58,36 @@ record LieContext(
                         && unitMessage.unit().getHeader().creator() == ownIndex
                 ? unitMessage.unit()
                 : null;
+    }
+
+    /** The longest prefix of candidates that fits in one unit. */
+    List<Envelope> fillUnit(Stream<Envelope> candidates) {
+        ProtocolParameters parameters = cluster.getParameters();
+        List<Envelope> content = new ArrayList<>();
+        long byteCount = 0;
+        long instructionCount = 0;
+        for (Envelope envelope : candidates.limit(parameters.maxUnitEnvelopes()).toList()) {
+            byteCount += UnitPayload.getFramedBytes(envelope);
+            instructionCount += envelope.getPayloads().size();
+            if (byteCount > parameters.maxUnitBytes() || instructionCount > parameters.maxUnitInstructions()) {
+                break;
+            }
+            content.add(envelope);
+        }
+        return content;
+    }
+
+    /** Returns an envelope without a valid signature, with up to instructionCount empty payloads. */
+    Envelope createUnsignedEnvelope(Digest clientId, long firstSequence, int instructionCount) {
+        int maxCount = Math.min(
+                ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS,
+                (cluster.getParameters().maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES) / Integer.BYTES);
+        return Envelope.createUnsigned(
+                EntryKind.INSTRUCTION,
+                false,
+                clientId,
+                firstSequence,
+                Collections.nCopies(Math.min(instructionCount, maxCount), Bytes.EMPTY));
     }
 
     Digest createRandomDigest() {

@@ -32,7 +32,7 @@ import org.nauset.protocol.unit.UnitReference;
  *   <li>Honest units link the supporter and vote yes, which is not the next common vote either.
  * </ol>
  */
-final class SplitVotesLie implements Lie {
+final class SplitVotesBehavior implements ByzantineBehavior {
     /** How long a colluder waits for the parents that its role needs. */
     private static final long PARENT_TIMEOUT_MILLIS = 100;
     /** How long it waits for a quorum without late units, which keeps it from running ahead of the honest validators. */
@@ -62,7 +62,7 @@ final class SplitVotesLie implements Lie {
 
     private record HeldUnit(int peer, long releaseRound, PeerMessage message, MessageSender sender) {}
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final List<Integer> colluders;
     private final Role role;
     private final OrderingHistory history;
@@ -75,7 +75,7 @@ final class SplitVotesLie implements Lie {
     private long parentRound;
     private long quorumMillis;
 
-    SplitVotesLie(LieContext context, List<Integer> colluders) {
+    SplitVotesBehavior(AdversaryContext context, List<Integer> colluders) {
         this.context = context;
         this.colluders = colluders;
         peerRounds = new long[context.cluster().getValidatorCount()];

@@ -16,12 +16,12 @@ import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.encoding.Bytes;
 
 /** Claims false heights, and answers synchronizing and recovering peers with altered data or not at all. */
-final class FalseResponseLie implements Lie {
+final class FalseResponseBehavior implements ByzantineBehavior {
     private static final long HEIGHT_EXCESS = 1_000_000;
 
-    private final LieContext context;
+    private final AdversaryContext context;
 
-    FalseResponseLie(LieContext context) {
+    FalseResponseBehavior(AdversaryContext context) {
         this.context = context;
     }
 

@@ -15,14 +15,14 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Includes replayed, altered, unsigned and malformed envelopes, and attests to every unit without checking it. */
-final class ForgeLie implements Lie {
+final class ForgeBehavior implements ByzantineBehavior {
     private static final int SOURCE_ENVELOPE_COUNT = 4;
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final EnvelopePool pool;
     private final List<UnitReference> colluderUnits = new ArrayList<>();
 
-    ForgeLie(LieContext context) {
+    ForgeBehavior(AdversaryContext context) {
         this.context = context;
         pool = new EnvelopePool(context);
     }
@@ -44,7 +44,7 @@ final class ForgeLie implements Lie {
         Stream<Envelope> forgeries = Stream.concat(envelopes.stream(), pool.streamEnvelopes())
                 .limit(SOURCE_ENVELOPE_COUNT)
                 .flatMap(this::forgeEnvelopes);
-        return pool.fillUnit(Stream.concat(forgeries, envelopes.stream()));
+        return context.fillUnit(Stream.concat(forgeries, envelopes.stream()));
     }
 
     /** The forgeries come before the original, so accepting one would use up its sequence number. */

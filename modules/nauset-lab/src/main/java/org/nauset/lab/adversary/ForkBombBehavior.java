@@ -22,10 +22,10 @@ import org.nauset.protocol.unit.UnitReference;
  * Aleph's fork bomb: layers of forks by all the bombers, each variant citing other variants of the layer below. The top
  * layer goes out in place of a real unit, and the layers below are sent to whoever fetches its parents.
  */
-final class ForkBombLie implements Lie {
+final class ForkBombBehavior implements ByzantineBehavior {
     private static final int LAYER_COUNT = 6;
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final List<Integer> bombers;
     private final int variantsPerSlot;
     /** The admitted units of recent rounds. */
@@ -37,7 +37,7 @@ final class ForkBombLie implements Lie {
 
     private final BitSet servedPeers = new BitSet();
 
-    ForkBombLie(LieContext context, List<Integer> bombers, int conflictingUnitCount) {
+    ForkBombBehavior(AdversaryContext context, List<Integer> bombers, int conflictingUnitCount) {
         this.context = context;
         this.bombers = bombers;
         variantsPerSlot = Math.max(2, conflictingUnitCount / (LAYER_COUNT * bombers.size()));

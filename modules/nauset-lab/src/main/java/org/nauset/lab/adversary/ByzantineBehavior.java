@@ -8,7 +8,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.SignedHeader;
 
 /** One lying action. Its methods run on the consensus thread, and only while its fault is active. */
-interface Lie {
+interface ByzantineBehavior {
     /** Passes what peer should get in place of message to sender, now or later. */
     default void sendMessage(int peer, PeerMessage message, MessageSender sender) {
         sender.sendMessage(peer, message);

@@ -10,17 +10,17 @@ import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Gives different peers different variants of one unit, so that they link them, and then sends the further variants. */
-final class ForkLie implements Lie {
+final class ForkBehavior implements ByzantineBehavior {
     private static final long SPAM_DELAY_MILLIS = 100;
     private static final int VARIANTS_PER_STEP = 200;
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final List<UnitMessage> firstVariants = new ArrayList<>();
     private List<UnitReference> parents = List.of();
     private int remainingCount;
     private long spamMillis = Long.MAX_VALUE;
 
-    ForkLie(LieContext context, int conflictingUnitCount) {
+    ForkBehavior(AdversaryContext context, int conflictingUnitCount) {
         this.context = context;
         remainingCount = conflictingUnitCount;
     }

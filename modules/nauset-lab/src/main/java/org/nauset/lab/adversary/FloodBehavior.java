@@ -24,19 +24,19 @@ import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Fills units to the limit with validly signed replays, and sends future units, invented parents and requests. */
-final class FloodLie implements Lie {
+final class FloodBehavior implements ByzantineBehavior {
     private static final long BURST_INTERVAL_MILLIS = 100;
     private static final long FAR_FUTURE_ROUNDS = 1_000_000_000;
     /** Added to gc_depth, it is just inside the window in which peers keep a unit pending. */
     private static final long NEAR_FUTURE_ROUNDS = 230;
 
-    private final LieContext context;
+    private final AdversaryContext context;
     private final EnvelopePool pool;
     private @Nullable UnitReference ownUnit;
     private long floodedRound;
     private long burstMillis = Long.MIN_VALUE;
 
-    FloodLie(LieContext context) {
+    FloodBehavior(AdversaryContext context) {
         this.context = context;
         pool = new EnvelopePool(context);
     }
@@ -48,7 +48,7 @@ final class FloodLie implements Lie {
 
     @Override
     public List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
-        return pool.fillUnit(Stream.concat(envelopes.stream(), pool.streamEnvelopes()));
+        return context.fillUnit(Stream.concat(envelopes.stream(), pool.streamEnvelopes()));
     }
 
     @Override

@@ -362,7 +362,7 @@ public final class ConsensusCore {
                     header.weakParents());
             if (!forks.isMuted(header.creator())
                     && !state.getHistory().isOrdered(unit.getReference())
-                    && synchronizer.shouldAttest(header.round())) {
+                    && synchronizer.shouldAttest()) {
                 verification.handleAdmittedUnit(unit);
                 ancestorEnvelopes.recordAdmittedUnit(unit);
             }

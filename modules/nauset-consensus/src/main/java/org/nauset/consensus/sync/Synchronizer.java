@@ -96,9 +96,6 @@ public final class Synchronizer {
     private long replayedHeight;
     /** Blocks are downloaded up to this height. */
     private long targetHeight;
-    /** The cluster's height when this validator was last far behind. */
-    private long catchUpHeight;
-
     /** The units above this height are queued on a slow link, and are not requested again. Otherwise Long.MAX_VALUE. */
     private long arrivedHeight = Long.MAX_VALUE;
 
@@ -171,9 +168,9 @@ public final class Synchronizer {
         return state != State.AWAITING_SNAPSHOT && state != State.DOWNLOADING;
     }
 
-    /** False while this validator needs its CPU to catch up, and for rounds that its peers ordered meanwhile. */
-    public boolean shouldAttest(long round) {
-        return state != State.REPLAYING && round >= catchUpHeight;
+    /** False while this validator needs its CPU to catch up. */
+    public boolean shouldAttest() {
+        return state == State.FOLLOWING || state == State.STALLED;
     }
 
     /** The lowest height that backfill has yet to store, or 0. */
@@ -195,10 +192,8 @@ public final class Synchronizer {
         }
         farBehindSinceMillis = isFarBehind() ? Math.min(farBehindSinceMillis, nowMillis) : Long.MAX_VALUE;
         if (isFarBehind()) {
-            catchUpHeight = peerHeights.getClusterHeight();
-            targetHeight =
-                    heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, Math.min(catchUpHeight, arrivedHeight))
-                            - 1;
+            long lastHeight = Math.min(peerHeights.getClusterHeight(), arrivedHeight);
+            targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, lastHeight) - 1;
         }
         State nextState = selectState(nowMillis);
         if (nextState != state) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.lab.simulation.cluster.ProcessTiming;
 
 /** Validator 0 falls behind. What it then requests, and what that costs. */
 class CatchUpTest {
@@ -100,6 +104,32 @@ class CatchUpTest {
     }
 
     @Test
+    void slowValidatorNeitherDownloadsNorAttestsUntilItHasCaughtUp() {
+        AtomicLong delayMicros = new AtomicLong(5_000);
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.timingsByValidator = Map.of(0, new ProcessTiming(160_000, 0, 0, 0));
+            script.delayModel = (_, _) -> delayMicros.get();
+        });
+        cluster.recordBlockRequests(0, requests);
+        cluster.runByteLoad(6000, 100, PEERS);
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.CATCHING_UP);
+        long verifiedCount = cluster.getStatus(0).verifiedSignatureCount();
+
+        // The rounds become slower than validator 0.
+        delayMicros.set(200_000);
+        cluster.waitUntil("a lag of 10 blocks", () -> {
+            cluster.runByteLoad(30, 100, PEERS);
+            return cluster.getStatus(0).clusterHeight() - cluster.getStatus(0).certifiedHeight() <= 10;
+        });
+
+        assertThat(requests).isEmpty();
+        assertThat(cluster.getStatus(0).verifiedSignatureCount()).isEqualTo(verifiedCount);
+        cluster.runByteLoad(5000, 100, PEERS);
+        assertThat(cluster.getStatus(0).verifiedSignatureCount()).isGreaterThan(verifiedCount);
+    }
+
+    @Test
     void missedUnitsAreNotDecidedWhileTheirBlocksArrive() {
         ScriptedCluster cluster = createCluster(7, 1000);
         long height = leaveValidatorBehind(cluster, 1400, 100);
@@ -148,11 +178,7 @@ class CatchUpTest {
             script.validatorCount = validatorCount;
             script.snapshotInterval = snapshotInterval;
         });
-        cluster.observeDeliveries(delivery -> {
-            if (delivery.sender() == 0 && delivery.message() instanceof BlockRequest request) {
-                requests.add(request);
-            }
-        });
+        cluster.recordBlockRequests(0, requests);
         return cluster;
     }
 

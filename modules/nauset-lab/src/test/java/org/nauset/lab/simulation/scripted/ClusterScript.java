@@ -1,6 +1,7 @@
 package org.nauset.lab.simulation.scripted;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
@@ -22,6 +23,9 @@ final class ClusterScript {
     UnaryOperator<StoreSettings> storeCustomizer = UnaryOperator.identity();
     SignatureSuite suite = SignatureSuite.FAST;
     ProcessTiming timing = ProcessTiming.INSTANT;
+    /** Replaces timing for single validators. */
+    Map<Integer, ProcessTiming> timingsByValidator = Map.of();
+
     DelayModel delayModel = (_, _) -> 5_000;
     /** These run no core; the test sends their messages through a {@link ByzantinePeer}. */
     List<Integer> byzantineIndexes = List.of();

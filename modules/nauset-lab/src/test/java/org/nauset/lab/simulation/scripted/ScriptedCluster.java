@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
@@ -78,7 +79,7 @@ final class ScriptedCluster {
                 index -> new ValidatorOptions(
                         CoreSettings.createDefaults(index, 0).withRoundIntervals(50, 50),
                         script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
-                        script.timing,
+                        script.timingsByValidator.getOrDefault(index, script.timing),
                         (admitted, selected) -> admitted.isEmpty()
                                         || admitted.getFirst().getReference().round() >= roundLimits[index]
                                 ? List.of()
@@ -135,6 +136,14 @@ final class ScriptedCluster {
         observers.add(observer);
     }
 
+    void recordBlockRequests(int sender, List<BlockRequest> requests) {
+        observeDeliveries(delivery -> {
+            if (delivery.sender() == sender && delivery.message() instanceof BlockRequest request) {
+                requests.add(request);
+            }
+        });
+    }
+
     void dropDeliveries(Predicate<Delivery> filter) {
         dropFilter = filter;
     }
@@ -185,6 +194,13 @@ final class ScriptedCluster {
     void wipeDisk(int index) {
         getValidator(index).getDisk().wipeDisk();
         getValidator(index).recordDiskLoss();
+    }
+
+    /** Restarts the validator with an empty data directory. */
+    void replaceDisk(int index) {
+        stopValidator(index);
+        wipeDisk(index);
+        startValidator(index);
     }
 
     /** With change 1, nothing that sender sends arrives until a call with change -1. */

@@ -3,6 +3,7 @@ package org.nauset.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.nauset.protocol.file.ConfigException;
@@ -19,6 +20,8 @@ public final class CommandRunner {
     }
 
     static int executeCommandLine(CommandLine commandLine, String... arguments) {
+        // Error Prone's DefaultLocale check covers neither System.out.printf nor libraries.
+        Locale.setDefault(Locale.ROOT);
         String name = commandLine.getCommandName();
         return commandLine
                 .setExpandAtFiles(false)

@@ -155,7 +155,7 @@ public final class TrainingRun {
     private static void runCommand(String... arguments) {
         int exitCode = NausetCommand.runCommand(arguments);
         if (exitCode != 0) {
-            throw new CommandException("command=%s ended with exitCode=%d".formatted(arguments[0], exitCode));
+            throw new CommandException("command=%s ended with exitCode=%s".formatted(arguments[0], exitCode));
         }
     }
 }

@@ -37,12 +37,12 @@ public final class AuditCommand {
                     cluster.getSigningContext().clusterId(), source.getFirstExpectedHeight(), output::writeJsonLine);
             source.verifyBlocks().forEachOrdered(result -> {
                 audit.addBlock(result);
-                progress.reportProgress(() -> "Checked up to height %d of %d.".formatted(result.height(), lastHeight));
+                progress.reportProgress(() -> "Checked up to height %s of %s.".formatted(result.height(), lastHeight));
             });
             ChainAudit.Summary summary = audit.createSummary();
             output.writeJsonLine(summary);
             if (summary.problemCount() > 0) {
-                throw new CommandException("%s: problem_count=%d".formatted(source.getName(), summary.problemCount()));
+                throw new CommandException("%s: problem_count=%s".formatted(source.getName(), summary.problemCount()));
             }
         }
     }
@@ -62,7 +62,7 @@ public final class AuditCommand {
 
     private static void compareSources(List<ValidatorSource> sources) {
         if (sources.size() < 2) {
-            throw new CommandException("sourceCount=%d; expected at least 2".formatted(sources.size()));
+            throw new CommandException("sourceCount=%s; expected at least 2".formatted(sources.size()));
         }
         try (OrderComparison comparison = new OrderComparison(sources);
                 StandardOutput output = new StandardOutput()) {
@@ -74,7 +74,7 @@ public final class AuditCommand {
                     lines.stream().filter(line -> line.error() != null).count();
             if (failureCount > 0) {
                 throw new CommandException(
-                        "%d of %d sources could not be read to their end".formatted(failureCount, lines.size()));
+                        "%s of %s sources could not be read to their end".formatted(failureCount, lines.size()));
             }
             if (comparedCount == 0) {
                 throw new CommandException("no two sources hold the same position, so nothing was compared");

@@ -84,7 +84,7 @@ final class ChainAudit {
 
     private void checkLink(BlockHeader header, Digest expectedDigest, long expectedPosition) {
         if (!header.previousDigest().equals(expectedDigest) || header.firstPosition() != expectedPosition) {
-            String message = "previousDigest=%s and firstPosition=%d; expected %s and %d"
+            String message = "previousDigest=%s and firstPosition=%s; expected %s and %s"
                     .formatted(
                             header.previousDigest().toHex(),
                             header.firstPosition(),

@@ -86,7 +86,7 @@ public final class ForksCommand {
         proof.verifyProof(cluster.getSigningContext(), cluster.getValidatorKeys());
         ProofLine provenLine = ProofLine.fromProof(cluster.getGenesis(), proof);
         if (!line.equals(provenLine)) {
-            throw new MalformedException("the fields differ from the proof; expected validator=%d, name=%s and round=%d"
+            throw new MalformedException("the fields differ from the proof; expected validator=%s, name=%s and round=%s"
                     .formatted(provenLine.validator(), provenLine.name(), provenLine.round()));
         }
         return proof.getForker();
@@ -119,7 +119,7 @@ public final class ForksCommand {
                                 output.writeJsonLine(lineFactory.apply(evidence.line(), evidence.sourceNames())));
             }
             if (!failures.isEmpty()) {
-                throw new CommandException("%d of %d sources failed; %s"
+                throw new CommandException("%s of %s sources failed; %s"
                         .formatted(failures.size(), sources.size(), String.join("; ", failures)));
             }
         });

@@ -43,7 +43,7 @@ final class OrderComparison implements AutoCloseable {
                 if (cursor.header != null && cursor.header.firstPosition() < header.getEndPosition()) {
                     if (!cursor.header.equals(header)) {
                         throw new CommandException(
-                                "conflicting certified blocks at position=%d: %s has digest=%s, and %s has digest=%s"
+                                "conflicting certified blocks at position=%s: %s has digest=%s, and %s has digest=%s"
                                         .formatted(
                                                 cursor.header.firstPosition(),
                                                 lowest.get().source.getName(),
@@ -56,7 +56,7 @@ final class OrderComparison implements AutoCloseable {
                 }
             }
             comparedCount += holderCount > 1 ? header.entryCount() : 0;
-            progress.reportProgress(() -> "Compared up to position %d.".formatted(header.getEndPosition()));
+            progress.reportProgress(() -> "Compared up to position %s.".formatted(header.getEndPosition()));
         }
         return comparedCount;
     }

@@ -52,7 +52,7 @@ record RemoteSource(ClientContext context, Credentials credentials, int validato
         EntryBlock block = reader.readBlock(BLOCK_TIMEOUT);
         if (block == null) {
             ClientException error = reader.getLastError();
-            throw new CommandException("position=%d did not arrive within %d s%s"
+            throw new CommandException("position=%s did not arrive within %s s%s"
                     .formatted(
                             reader.getNextPosition(),
                             BLOCK_TIMEOUT.toSeconds(),

@@ -129,7 +129,7 @@ public final class CeremonyCommand {
         }
         excludedDealers.values().removeIf(status -> status == DealerStatus.QUALIFIED);
         printLine(new ResultLine(result.genesisDigest(), agreeingCount, excludedDealers));
-        CeremonyOptions.printProgress("%d of %d members have signed this genesis_digest; installing needs %d."
+        CeremonyOptions.printProgress("%s of %s members have signed this genesis_digest; installing needs %s."
                 .formatted(agreeingCount, roster.getMemberCount(), roster.getQuorumSize()));
         CeremonyOptions.printProgress(
                 "Next, exchange the new files and compare genesis_digest with the other members. If it differs, repeat this step. Otherwise run: "

@@ -93,7 +93,7 @@ final class Participant {
             throw new ConfigException(directory.getGenesisFile(), "is installed, so this member's result is final");
         }
         List<SignedDocument> documents = exchange.readDocuments(DocumentKind.DEALING, roster);
-        progress.accept("Verifying %d dealings of %d members.".formatted(documents.size(), roster.getMemberCount()));
+        progress.accept("Verifying %s dealings of %s members.".formatted(documents.size(), roster.getMemberCount()));
         Qualification qualification = new Qualification(roster, documents, progress);
         List<VerifiedDealing> invalidDealings = qualification.getDealings().parallelStream()
                 .filter(dealing -> dealing.decryptShares(memberIndex, keys).isEmpty())
@@ -119,7 +119,7 @@ final class Participant {
         List<VerifiedDealing> dealings = qualification.getDealings();
         if (dealings.size() < roster.getQuorumSize()) {
             throw new CommandException(
-                    "%d dealers qualify; expected at least quorumSize=%d. Collect the missing dealings and repeat"
+                    "%s dealers qualify; expected at least quorumSize=%s. Collect the missing dealings and repeat"
                             .formatted(dealings.size(), roster.getQuorumSize()));
         }
         CeremonyResult result =
@@ -198,7 +198,7 @@ final class Participant {
         if (agreement.getValue().size() < roster.getQuorumSize()) {
             throw new ConfigException(
                     exchange.getDirectory(DocumentKind.RESULT),
-                    "%d members signed genesis_digest=%s; expected at least quorumSize=%d. `nauset ceremony verify` shows how the results differ"
+                    "%s members signed genesis_digest=%s; expected at least quorumSize=%s. `nauset ceremony verify` shows how the results differ"
                             .formatted(agreement.getValue().size(), genesisDigest.toHex(), roster.getQuorumSize()));
         }
         Set<Bytes> missingDigests = new HashSet<>(agreement.getKey());
@@ -212,7 +212,7 @@ final class Participant {
                     "lacks the agreed dealings with digests "
                             + missingDigests.stream().map(Bytes::toHex).sorted().toList());
         }
-        progress.accept("Verifying the %d dealings that %d members agreed on."
+        progress.accept("Verifying the %s dealings that %s members agreed on."
                 .formatted(documents.size(), agreement.getValue().size()));
         return documents.parallelStream()
                 .map(document -> new VerifiedDealing(roster, document))
@@ -246,7 +246,7 @@ final class Participant {
         }
         if (shares.size() < dealings.size()) {
             throw new CommandException(
-                    "the shares from %s are invalid. Distribute the repair request %s, have quorumSize=%d members run `nauset ceremony repair --genesis-digest %s`, and repeat"
+                    "the shares from %s are invalid. Distribute the repair request %s, have quorumSize=%s members run `nauset ceremony repair --genesis-digest %s`, and repeat"
                             .formatted(
                                     listDealerNames(invalidDealings),
                                     publishRepairKeys(invalidDealings),

@@ -66,7 +66,7 @@ final class RosterSetup {
         if (announcements.size() != memberCount) {
             throw new ConfigException(
                     exchange.getDirectory(DocumentKind.ANNOUNCEMENT),
-                    "holds %d valid announcements %s; expected members=%d"
+                    "holds %s valid announcements %s; expected members=%s"
                             .formatted(
                                     announcements.size(),
                                     announcements.stream()

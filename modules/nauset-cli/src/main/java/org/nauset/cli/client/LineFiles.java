@@ -30,7 +30,7 @@ public final class LineFiles {
                     verifier.accept(new String(line, StandardCharsets.UTF_8));
                 } catch (MalformedException | IllegalArgumentException e) {
                     throw new CommandException(
-                            "line %d is not a valid %s: %s"
+                            "line %s is not a valid %s: %s"
                                     .formatted(reader.getLineNumber(), contentName, e.getMessage()),
                             e);
                 }

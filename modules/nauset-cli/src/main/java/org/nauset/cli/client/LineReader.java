@@ -43,7 +43,7 @@ final class LineReader {
                 checkFirstLine(end);
             }
             if (end - start > maxLineBytes) {
-                throw new CommandException("line %d exceeds the limit of %d bytes".formatted(lineNumber, maxLineBytes));
+                throw new CommandException("line %s exceeds the limit of %s bytes".formatted(lineNumber, maxLineBytes));
             }
             if (!isBlank(start, end)) {
                 return Arrays.copyOfRange(buffer, start, end);

@@ -68,7 +68,7 @@ final class LineSubmitter {
                     if (outcome.status() == Outcome.Status.FINAL) {
                         output.writeLine(ReceiptJson.formatReceipt(outcome.receipt()));
                     } else {
-                        failures.add("line %d will never be final (%s)".formatted(lineNumber, outcome.status()));
+                        failures.add("line %s will never be final (%s)".formatted(lineNumber, outcome.status()));
                         endLine = stopSubmitting();
                     }
                 }
@@ -82,7 +82,7 @@ final class LineSubmitter {
         }
         if (!failures.isEmpty()) {
             throw new CommandException(
-                    "%s; nothing after line %d was submitted".formatted(String.join(", ", failures), endLine));
+                    "%s; nothing after line %s was submitted".formatted(String.join(", ", failures), endLine));
         }
     }
 
@@ -97,7 +97,7 @@ final class LineSubmitter {
                     ? "no receipt within timeoutSeconds=" + receiptTimeout.toSeconds()
                     : e.getCause().getMessage();
             throw new CommandException(
-                    "%s; lines %d to %d, from sequence=%d, may still become final"
+                    "%s; lines %s to %s, from sequence=%s, may still become final"
                             .formatted(
                                     reason,
                                     line.lineNumber(),

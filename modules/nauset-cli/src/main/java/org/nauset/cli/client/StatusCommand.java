@@ -85,7 +85,7 @@ public final class StatusCommand implements Runnable {
             }
         }
         if (failureCount > 0) {
-            throw new CommandException("%d of %d validators gave no status".formatted(failureCount, indexes.size()));
+            throw new CommandException("%s of %s validators gave no status".formatted(failureCount, indexes.size()));
         }
     }
 

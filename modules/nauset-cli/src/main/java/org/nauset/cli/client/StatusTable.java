@@ -22,10 +22,10 @@ final class StatusTable {
         }
         if (status.getPhase() != ValidatorStatus.Phase.ACTIVE
                 && status.getClusterHeight() > status.getCertifiedHeight()) {
-            notes.add("catch-up at height %d of %d".formatted(status.getCertifiedHeight(), status.getClusterHeight()));
+            notes.add("catch-up at height %s of %s".formatted(status.getCertifiedHeight(), status.getClusterHeight()));
         }
         if (status.getMissingBlockHeight() > 0) {
-            notes.add("backfill at height %d of %d"
+            notes.add("backfill at height %s of %s"
                     .formatted(status.getMissingBlockHeight(), status.getCertifiedHeight()));
         }
         if (status.getMutedValidatorsCount() > 0) {
@@ -44,7 +44,7 @@ final class StatusTable {
                         && status.getPhase() == ValidatorStatus.Phase.ACTIVE)
                 .count();
         List<String> lines = new ArrayList<>();
-        lines.add("%d of %d validators are active; a quorum is %d%s"
+        lines.add("%s of %s validators are active; a quorum is %s%s"
                 .formatted(
                         activeCount,
                         reports.size(),
@@ -73,7 +73,7 @@ final class StatusTable {
     private static String formatRow(int index, String name, StatusReport report) {
         return switch (report) {
             case StatusReport.Failure(String error) ->
-                "%3d %-16.16s %-11s %.160s".formatted(index, name, "no answer", error);
+                String.format(Locale.ROOT, "%3d %-16.16s %-11s %.160s", index, name, "no answer", error);
             case StatusReport.Answer(ValidatorStatus status) -> {
                 List<String> notes = listNotes(status);
                 notes.remove(DEALER_KEYS_NOTE);

@@ -108,7 +108,7 @@ public final class ClusterCommand {
             }
         }
         if (unreadyCount > 0) {
-            throw new CommandException("%d of %d validators are not ready"
+            throw new CommandException("%s of %s validators are not ready"
                     .formatted(unreadyCount, cluster.getValidatorIndexes().size()));
         }
     }

@@ -26,7 +26,7 @@ public final class HostsFile {
             } else if (!host.isEmpty()) {
                 throw new ConfigException(
                         file,
-                        "line %d has host=\"%s\"; expected one host name or IP address, without a port"
+                        "line %s has host=\"%s\"; expected one host name or IP address, without a port"
                                 .formatted(lineIndex + 1, host));
             }
         }

@@ -88,7 +88,7 @@ public final class LocalCluster {
                     },
                     timeout);
             if (!areAllReady) {
-                throw new CommandException("validators=%s are not ready after timeoutSeconds=%d; see %s"
+                throw new CommandException("validators=%s are not ready after timeoutSeconds=%s; see %s"
                         .formatted(
                                 unreadyValidators.keySet(),
                                 timeout.toSeconds(),
@@ -113,7 +113,7 @@ public final class LocalCluster {
         // A validator of another cluster on this port would answer the readiness probe in place of the new one.
         int metricsPort = readMetricsAddress(validatorIndex).port();
         if (!ValidatorAddresses.isPortFree(metricsPort)) {
-            throw new CommandException("port=%d of validator %d is in use".formatted(metricsPort, validatorIndex));
+            throw new CommandException("port=%s of validator %s is in use".formatted(metricsPort, validatorIndex));
         }
         return ValidatorProcesses.startValidator(
                 layout.getValidatorConfigFile(validatorIndex),
@@ -130,7 +130,7 @@ public final class LocalCluster {
             String lastMessage = lines.filter(line -> !line.startsWith("\t"))
                     .reduce((earlier, later) -> later)
                     .orElse("");
-            throw new CommandException("validator %d exited with exitCode=%d; %s ends with: %s"
+            throw new CommandException("validator %s exited with exitCode=%s; %s ends with: %s"
                     .formatted(validatorIndex, process.exitValue(), logFile, lastMessage));
         } catch (IOException e) {
             throw new ConfigException(logFile, e);

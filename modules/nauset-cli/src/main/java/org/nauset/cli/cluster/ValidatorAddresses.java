@@ -25,7 +25,7 @@ public record ValidatorAddresses(
     public static List<ValidatorAddresses> assignAddresses(int validatorCount, List<String> hosts, int basePort) {
         int maxBasePort = NetworkAddress.MAX_PORT + 1 - PORTS_PER_VALIDATOR * validatorCount;
         if (basePort < 1 || basePort > maxBasePort) {
-            throw new CommandException("basePort=%d; expected 1 to %d for validatorCount=%d"
+            throw new CommandException("basePort=%s; expected 1 to %s for validatorCount=%s"
                     .formatted(basePort, maxBasePort, validatorCount));
         }
         return IntStream.range(0, validatorCount)
@@ -48,7 +48,7 @@ public record ValidatorAddresses(
                 return basePort;
             }
         }
-        throw new CommandException("found no portCount=%d consecutive free ports".formatted(portCount));
+        throw new CommandException("found no portCount=%s consecutive free ports".formatted(portCount));
     }
 
     static boolean isPortFree(int port) {

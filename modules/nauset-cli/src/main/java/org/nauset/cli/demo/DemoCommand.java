@@ -75,7 +75,7 @@ public final class DemoCommand implements Callable<Integer> {
                         context, credentials, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {});
                 gateways.add(gateway);
                 for (int i = 1; i <= PAYMENTS_PER_GATEWAY; i++) {
-                    String text = "member-%d pays member-%d EUR %d.00"
+                    String text = "member-%s pays member-%s EUR %s.00"
                             .formatted(memberIndex, (memberIndex + i) % VALIDATOR_COUNT, 100 * (memberIndex + 1) + i);
                     submittedPayments.add(new SubmittedPayment(
                             text, gateway.submit(Bytes.wrap(text.getBytes(StandardCharsets.UTF_8)))));
@@ -149,7 +149,7 @@ public final class DemoCommand implements Callable<Integer> {
             while (order.size() < entryCount) {
                 EntryBlock block = reader.readBlock(TIMEOUT);
                 if (block == null) {
-                    throw new CommandException("validator %d did not serve position=%d within timeoutSeconds=%d"
+                    throw new CommandException("validator %s did not serve position=%s within timeoutSeconds=%s"
                             .formatted(validatorIndex, order.size(), TIMEOUT.toSeconds()));
                 }
                 block.entries().stream().map(Entry::computeLeaf).forEach(order::add);

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -55,7 +56,7 @@ final class TestCeremony {
     }
 
     static String getName(int memberIndex) {
-        return "bank-%03d".formatted(memberIndex);
+        return String.format(Locale.ROOT, "bank-%03d", memberIndex);
     }
 
     MemberDirectory getDirectory(int memberIndex) {

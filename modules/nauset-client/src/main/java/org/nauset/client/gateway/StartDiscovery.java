@@ -98,7 +98,7 @@ final class StartDiscovery implements AutoCloseable {
             if (deadlineNanos - System.nanoTime() <= 0
                     || errors.findConclusiveError() != null
                     || Thread.currentThread().isInterrupted()) {
-                throw errors.createFailure("replyCount=%d within the timeout; expected quorumSize=%d"
+                throw errors.createFailure("replyCount=%s within the timeout; expected quorumSize=%s"
                         .formatted(hints.size(), genesis.getQuorumSize()));
             }
             if (System.nanoTime() - askNanos >= 0) {

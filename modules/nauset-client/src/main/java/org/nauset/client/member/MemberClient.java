@@ -66,7 +66,7 @@ public final class MemberClient {
         if (receipt.leaf().kind() == EntryKind.REVOCATION) {
             throw new ClientException(
                     ErrorCode.REVOKED,
-                    "clientId=%s was revoked at position=%d"
+                    "clientId=%s was revoked at position=%s"
                             .formatted(identity.computeId(), receipt.leaf().position()));
         }
         return Optional.of(receipt);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.fake.FakeCluster;
@@ -14,6 +15,25 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.DealtCluster;
 
 class ReceiptJsonTest {
+    @Test
+    void ignoresTheCaseRulesAndDigitsOfTheDefaultLocale() throws IOException {
+        Locale previousLocale = Locale.getDefault();
+        Locale.setDefault(Locale.forLanguageTag("tr-TR-u-nu-arab"));
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            Receipt receipt = FakeCluster.waitForOutcome(cluster.openGateway(0).submit(FakeCluster.createPayload(0)))
+                    .receipt();
+            ReceiptVerifier verifier = cluster.getContext().getVerifier();
+            String line = ReceiptJson.formatReceipt(receipt);
+            assertThat(line).startsWith("{\"position\":0,\"kind\":\"instruction\",");
+            assertThatThrownBy(() -> ReceiptJson.verifyLine("", verifier)).hasMessageContaining("8192");
+            // Release 0.1.0 wrote this spelling in a Turkish locale.
+            assertThat(ReceiptJson.verifyLine(line.replace("instruction", "ınstructıon"), verifier))
+                    .isEqualTo(receipt);
+        } finally {
+            Locale.setDefault(previousLocale);
+        }
+    }
+
     @Test
     void verifiesALineAndRejectsAChangeToAnyField() throws IOException {
         try (FakeCluster cluster = new FakeCluster(4, 1)) {

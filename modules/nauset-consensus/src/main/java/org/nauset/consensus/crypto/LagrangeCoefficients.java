@@ -23,7 +23,7 @@ record LagrangeCoefficients(List<BigInteger> weights, BigInteger commonFactor) {
         for (int i = 0; i < signerIndexes.length; i++) {
             BigInteger denominator = computeDenominator(signerIndexes, i);
             if (denominator.signum() == 0) {
-                throw new IllegalArgumentException("signerIndex=%d is repeated".formatted(signerIndexes[i]));
+                throw new IllegalArgumentException("signerIndex=%s is repeated".formatted(signerIndexes[i]));
             }
             denominators.add(denominator);
             numerator = numerator.multiply(BigInteger.valueOf(signerIndexes[i] + 1L));

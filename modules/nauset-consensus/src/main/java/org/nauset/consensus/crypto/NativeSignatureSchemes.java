@@ -28,7 +28,7 @@ public final class NativeSignatureSchemes implements SignatureSchemes {
     @Override
     public byte[] combineShares(int[] signerIndexes, byte[][] shares) {
         if (signerIndexes.length != shares.length || shares.length == 0) {
-            throw new IllegalArgumentException("signerCount=%d, shareCount=%d; expected equal positive counts"
+            throw new IllegalArgumentException("signerCount=%s, shareCount=%s; expected equal positive counts"
                     .formatted(signerIndexes.length, shares.length));
         }
         LagrangeCoefficients coefficients = LagrangeCoefficients.computeAtZero(signerIndexes);

@@ -69,7 +69,7 @@ final class ChildProcesses implements AutoCloseable {
     void checkExitCodes() {
         for (Child child : children) {
             if (!child.process().isAlive() && child.process().exitValue() != 0) {
-                throw new CommandException("a process failed with exitCode=%d; see %s"
+                throw new CommandException("a process failed with exitCode=%s; see %s"
                         .formatted(child.process().exitValue(), child.logFile()));
             }
         }

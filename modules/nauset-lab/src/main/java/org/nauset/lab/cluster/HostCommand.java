@@ -155,11 +155,11 @@ public final class HostCommand implements Callable<Integer> {
     private void checkOptions(Scenario scenario, FaultClock clock) {
         if (validatorIndex < 0 || validatorIndex >= scenario.validatorCount()) {
             throw new CommandException(
-                    "--index=%d; expected 0 to %d".formatted(validatorIndex, scenario.validatorCount() - 1));
+                    "--index=%s; expected 0 to %s".formatted(validatorIndex, scenario.validatorCount() - 1));
         }
         if (clock.getFaultTimeSeconds() > scenario.load().getDrainEndSeconds()) {
             throw new CommandException(
-                    "--start-at=%d is so long ago that the run has ended".formatted(startUnixSeconds));
+                    "--start-at=%s is so long ago that the run has ended".formatted(startUnixSeconds));
         }
     }
 
@@ -254,7 +254,7 @@ public final class HostCommand implements Callable<Integer> {
             byte[] tail = MoreFiles.asByteSource(logFile)
                     .slice(sizeBytes - partBytes, partBytes)
                     .read();
-            String note = "\n[omittedBytes=%d]\n".formatted(sizeBytes - 2L * partBytes);
+            String note = "\n[omittedBytes=%s]\n".formatted(sizeBytes - 2L * partBytes);
             Files.write(logFile, Bytes.concat(head, note.getBytes(StandardCharsets.UTF_8), tail));
         }
     }

@@ -38,7 +38,7 @@ final class HostLock implements AutoCloseable {
                 channel.read(content, 0);
                 long ownerStartUnixSeconds = content.getLong(0);
                 if (ownerStartUnixSeconds == startUnixSeconds) {
-                    throw new CommandException("another process holds %s and already runs --start-at=%d"
+                    throw new CommandException("another process holds %s and already runs --start-at=%s"
                             .formatted(lockFile, startUnixSeconds));
                 }
                 LOGGER.info("waiting for the run with --start-at={}, which holds {}", ownerStartUnixSeconds, lockFile);

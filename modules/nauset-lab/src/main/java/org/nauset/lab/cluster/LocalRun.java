@@ -99,7 +99,7 @@ final class LocalRun implements AutoCloseable {
                 () -> hasValidatorFailed() || supervisors.stream().allMatch(LocalRun::isReady), START_TIMEOUT);
         for (ValidatorSupervisor supervisor : supervisors) {
             if (hasValidatorFailed() ? supervisor.hasFailed() : !isReady(supervisor)) {
-                throw new CommandException("validator=%d did not become ready; see %s"
+                throw new CommandException("validator=%s did not become ready; see %s"
                         .formatted(
                                 supervisor.getSetup().validatorIndex(),
                                 supervisor.getSetup().getLogFile()));
@@ -255,7 +255,7 @@ final class LocalRun implements AutoCloseable {
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
             List<Object> partArguments = new ArrayList<>(arguments);
             partArguments.add("--part=" + partIndex);
-            loadShards.startChild("site-%d-part-%d".formatted(site, partIndex), partArguments.toArray());
+            loadShards.startChild("site-%s-part-%s".formatted(site, partIndex), partArguments.toArray());
         }
     }
 

@@ -34,7 +34,7 @@ final class PortReservation implements AutoCloseable {
             } catch (BindException e) {
                 close();
                 if (requestedBasePort != null || attempt == MAX_ATTEMPT_COUNT) {
-                    throw new CommandException("cannot reserve portCount=%d from basePort=%d: %s"
+                    throw new CommandException("cannot reserve portCount=%s from basePort=%s: %s"
                             .formatted(portCount, basePort, e.getMessage()));
                 }
             }

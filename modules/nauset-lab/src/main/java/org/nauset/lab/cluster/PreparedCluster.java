@@ -69,7 +69,7 @@ public final class PreparedCluster {
         if (scenario.validatorCount() != genesis.members().size() || scenario.gatewayCount() > preparedGatewayCount) {
             throw new ConfigException(
                     directory,
-                    "the scenario has validator_count=%d and gateway_count=%d; expected %d and at most %d"
+                    "the scenario has validator_count=%s and gateway_count=%s; expected %s and at most %s"
                             .formatted(
                                     scenario.validatorCount(),
                                     scenario.gatewayCount(),

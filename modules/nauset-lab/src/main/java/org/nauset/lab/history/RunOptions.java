@@ -61,7 +61,7 @@ public final class RunOptions {
                 .toList();
         if (lines.size() != genesis.getValidatorCount()) {
             throw new ConfigException(
-                    addressFile, "addressCount=%d; expected %d".formatted(lines.size(), genesis.getValidatorCount()));
+                    addressFile, "addressCount=%s; expected %s".formatted(lines.size(), genesis.getValidatorCount()));
         }
         try {
             return lines.stream().map(NetworkAddress::parse).toList();
@@ -73,7 +73,7 @@ public final class RunOptions {
     /** @throws ConfigException unless index is from 0 to below count */
     public static void checkIndex(String optionName, int index, int count) {
         if (index < 0 || index >= count) {
-            throw new ConfigException("%s=%d; expected 0 to %d".formatted(optionName, index, count - 1));
+            throw new ConfigException("%s=%s; expected 0 to %s".formatted(optionName, index, count - 1));
         }
     }
 }

@@ -127,7 +127,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         int unconnectedCount = shard.connectGateways(Instant.now().plus(CONNECT_TIMEOUT));
         if (unconnectedCount > 0) {
-            throw new CommandException("unconnectedCount=%d gateways after timeoutSeconds=%d"
+            throw new CommandException("unconnectedCount=%s gateways after timeoutSeconds=%s"
                     .formatted(unconnectedCount, CONNECT_TIMEOUT.toSeconds()));
         }
         System.out.println("ready");

@@ -136,7 +136,7 @@ public final class LoadRecorder {
     /** One line about the instructions that were scheduled in the second of timeMicros, for progress output. */
     public synchronized String describeSecond(long timeMicros) {
         Outcomes outcomes = getSecond(timeMicros);
-        return "second=%d offered=%d finalized=%d refused=%d p99_ms=%s"
+        return "second=%s offered=%s finalized=%s refused=%s p99_ms=%s"
                 .formatted(
                         computeSecondIndex(timeMicros) - warmupSecondCount,
                         outcomes.getOfferedCount(),

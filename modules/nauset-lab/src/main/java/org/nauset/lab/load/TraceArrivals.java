@@ -63,7 +63,7 @@ final class TraceArrivals implements ArrivalSource, AutoCloseable {
             return null;
         }
         if (fields.size() != COLUMN_NAMES.size()) {
-            throw createError("fieldCount=%d; expected %s".formatted(fields.size(), String.join(",", COLUMN_NAMES)));
+            throw createError("fieldCount=%s; expected %s".formatted(fields.size(), String.join(",", COLUMN_NAMES)));
         }
         previousOffsetMicros = parseField(fields, 0, previousOffsetMicros, Long.MAX_VALUE);
         return new Arrival(previousOffsetMicros, (int) parseField(fields, 1, 0, gatewayCount - 1L), (int)
@@ -79,10 +79,10 @@ final class TraceArrivals implements ArrivalSource, AutoCloseable {
             throw createError("%s=%s; expected an integer".formatted(columnName, fields.get(columnIndex)));
         }
         if (value < minValue) {
-            throw createError("%s=%d; expected at least %d".formatted(columnName, value, minValue));
+            throw createError("%s=%s; expected at least %s".formatted(columnName, value, minValue));
         }
         if (value > maxValue) {
-            throw createError("%s=%d; expected at most %d".formatted(columnName, value, maxValue));
+            throw createError("%s=%s; expected at most %s".formatted(columnName, value, maxValue));
         }
         return value;
     }

@@ -46,11 +46,11 @@ public final class EmulateLinksCommand implements Callable<Integer> {
         LinkPlan plan = new LinkPlan(scenario, port);
         List<GenesisMember> members = GenesisFile.read(genesisFile).members();
         if (members.size() != scenario.validatorCount()) {
-            throw new CommandException("the genesis has validatorCount=%d; expected validator_count=%d"
+            throw new CommandException("the genesis has validatorCount=%s; expected validator_count=%s"
                     .formatted(members.size(), scenario.validatorCount()));
         }
         if (shardIndex != null && (shardIndex < 0 || shardIndex >= plan.getShardCount())) {
-            throw new CommandException("--shard=%d; expected 0 to %d".formatted(shardIndex, plan.getShardCount() - 1));
+            throw new CommandException("--shard=%s; expected 0 to %s".formatted(shardIndex, plan.getShardCount() - 1));
         }
         IntStream shardIndexes =
                 shardIndex == null ? IntStream.range(0, plan.getShardCount()) : IntStream.of(shardIndex);

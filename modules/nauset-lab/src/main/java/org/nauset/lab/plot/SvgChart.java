@@ -44,13 +44,13 @@ final class SvgChart {
             chart.drawText(
                     RIGHT_PIXELS, bottom + 40, "text-anchor='end' fill='#555'", "Triangle: above the axis or infinite");
         }
-        return """
+        return String.format(Locale.ROOT, """
                 <svg xmlns='http://www.w3.org/2000/svg' width='%1$d' height='%2$d' viewBox='0 0 %1$d %2$d' \
                 font-family='Helvetica, Arial, DejaVu Sans, sans-serif' \
                 font-size='12' fill='#222'>
                 <rect width='100%%' height='100%%' fill='white'/>
                 %3$s</svg>
-                """.formatted(WIDTH_PIXELS, bottom + FOOTER_PIXELS, chart.body);
+                """, WIDTH_PIXELS, bottom + FOOTER_PIXELS, chart.body);
     }
 
     private void drawBands(List<Band> bands, int top, int heightPixels, boolean hasLabels) {

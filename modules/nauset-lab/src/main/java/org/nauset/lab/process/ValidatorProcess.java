@@ -66,7 +66,7 @@ final class ValidatorProcess {
     void setPaused(boolean shouldPause) throws IOException, InterruptedException {
         if (isPaused != shouldPause && process.isAlive()) {
             // The JDK sends only SIGTERM and SIGKILL. Every shell has kill built in.
-            String command = "kill -s %s %d".formatted(shouldPause ? "STOP" : "CONT", process.pid());
+            String command = "kill -s %s %s".formatted(shouldPause ? "STOP" : "CONT", process.pid());
             if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0 && process.isAlive()) {
                 throw new IOException("command=\"" + command + "\" failed");
             }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -188,8 +189,12 @@ public final class ValidatorSupervisor implements AutoCloseable {
         if (hasExitedOnFullDisk || (setup.restartsAfterSignal() && exitCode > SIGNAL_EXIT_CODE_BASE)) {
             LOGGER.info("validator={} exited with exitCode={} and will restart", setup.validatorIndex(), exitCode);
         } else {
-            addViolation("unplanned exit with exitCode=%d at faultTimeSeconds=%.1f; see %s"
-                    .formatted(exitCode, faultTimeSeconds, setup.getLogFile()));
+            addViolation(String.format(
+                    Locale.ROOT,
+                    "unplanned exit with exitCode=%s at faultTimeSeconds=%.1f; see %s",
+                    exitCode,
+                    faultTimeSeconds,
+                    setup.getLogFile()));
             hasFailed = true;
         }
     }

@@ -14,7 +14,7 @@ public final class RecordOptions {
     /** Returns 0 if nothing is recorded. */
     public int getStride() {
         if (stride < 0) {
-            throw new ConfigException("--record-stride=%d; expected at least 0".formatted(stride));
+            throw new ConfigException("--record-stride=%s; expected at least 0".formatted(stride));
         }
         return stride;
     }

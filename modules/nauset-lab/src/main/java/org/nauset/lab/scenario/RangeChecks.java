@@ -21,7 +21,7 @@ final class RangeChecks {
     static void checkLength(String fieldName, List<?> elements, int expectedLength) {
         if (elements.size() != expectedLength) {
             throw new IllegalArgumentException(
-                    "%s has length=%d; expected %d".formatted(fieldName, elements.size(), expectedLength));
+                    "%s has length=%s; expected %s".formatted(fieldName, elements.size(), expectedLength));
         }
     }
 

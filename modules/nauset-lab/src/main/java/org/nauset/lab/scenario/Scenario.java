@@ -61,7 +61,7 @@ public record Scenario(
             int sum = load.gatewayCounts().stream().mapToInt(Integer::intValue).sum();
             if (sum != gatewayCount) {
                 throw new IllegalArgumentException(
-                        "gateway_counts has sum=%d; expected gateway_count=%d".formatted(sum, gatewayCount));
+                        "gateway_counts has sum=%s; expected gateway_count=%s".formatted(sum, gatewayCount));
             }
         }
         for (Fault fault : faults) {

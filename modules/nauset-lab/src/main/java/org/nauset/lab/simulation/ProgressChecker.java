@@ -106,7 +106,7 @@ final class ProgressChecker {
             if (invariant != null) {
                 return new InvariantViolation(
                         invariant,
-                        "validator=%d, targetHeight=%d, status=%s"
+                        "validator=%s, targetHeight=%s, status=%s"
                                 .formatted(validator.getIndex(), targetHeight, findStatus(validator)));
             }
         }

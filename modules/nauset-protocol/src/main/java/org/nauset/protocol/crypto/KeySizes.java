@@ -7,7 +7,7 @@ final class KeySizes {
     static void checkSize(String keyName, byte[] key, int expectedSizeBytes) {
         if (key.length != expectedSizeBytes) {
             throw new IllegalArgumentException(
-                    "%s has sizeBytes=%d; expected %d".formatted(keyName, key.length, expectedSizeBytes));
+                    "%s has sizeBytes=%s; expected %s".formatted(keyName, key.length, expectedSizeBytes));
         }
     }
 }

@@ -15,7 +15,7 @@ public final class ThresholdDealer {
     public static DealtKeys dealKeys(int threshold, int shareCount, Random random) {
         if (threshold < 1 || threshold > shareCount) {
             throw new IllegalArgumentException(
-                    "threshold=%d; expected 1 to shareCount=%d".formatted(threshold, shareCount));
+                    "threshold=%s; expected 1 to shareCount=%s".formatted(threshold, shareCount));
         }
         SecretPolynomial polynomial = SecretPolynomial.generatePolynomial(threshold, random);
         List<byte[]> secretShares = IntStream.range(0, shareCount)

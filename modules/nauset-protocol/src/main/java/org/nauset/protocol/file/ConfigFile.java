@@ -194,7 +194,7 @@ public final class ConfigFile {
 
     private long checkRange(String key, long value, long minValue, long maxValue) {
         if (value < minValue || value > maxValue) {
-            throw createError(key, "has value=%d; expected %d to %d".formatted(value, minValue, maxValue));
+            throw createError(key, "has value=%s; expected %s to %s".formatted(value, minValue, maxValue));
         }
         return value;
     }

@@ -122,7 +122,7 @@ public final class GenesisFile {
             addDistinctKey(publicKeys, "public_key", client.publicKey(), ed25519SizeBytes);
             int maxCount = genesis.parameters().getMaxClientsPerMember(client.role());
             if (clientCounts.merge(new ClientGroup(client.role(), client.memberIndex()), 1, Integer::sum) > maxCount) {
-                throw new IllegalArgumentException("member_index=%d exceeds the limit of %d clients with role=%s"
+                throw new IllegalArgumentException("member_index=%s exceeds the limit of %s clients with role=%s"
                         .formatted(client.memberIndex(), maxCount, client.role()));
             }
         }
@@ -131,7 +131,7 @@ public final class GenesisFile {
     private static void addDistinctKey(Set<Bytes> publicKeys, String fieldName, Bytes publicKey, int sizeBytes) {
         if (publicKey.getLength() != sizeBytes) {
             throw new IllegalArgumentException(
-                    "%s has sizeBytes=%d; expected %d".formatted(fieldName, publicKey.getLength(), sizeBytes));
+                    "%s has sizeBytes=%s; expected %s".formatted(fieldName, publicKey.getLength(), sizeBytes));
         }
         if (!publicKeys.add(publicKey)) {
             throw new IllegalArgumentException(fieldName + "=" + publicKey.toHex() + " occurs twice");

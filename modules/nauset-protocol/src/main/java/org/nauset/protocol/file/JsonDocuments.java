@@ -15,11 +15,11 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
+import java.util.Locale;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
@@ -30,6 +30,7 @@ public final class JsonDocuments {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .addModule(new SimpleModule()
+                    .addSerializer(Enum.class, new LowerCaseSerializer())
                     .addSerializer(Bytes.class, new HexSerializer())
                     .addDeserializer(Bytes.class, new HexDeserializer()))
             .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
@@ -40,7 +41,6 @@ public final class JsonDocuments {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .build();
 
     private JsonDocuments() {}
@@ -100,6 +100,14 @@ public final class JsonDocuments {
         int lineNumber =
                 failure.getLocation() == null ? 1 : failure.getLocation().getLineNr();
         return "invalid JSON: " + reason + (lineNumber > 1 ? " (at line " + lineNumber + ")" : "");
+    }
+
+    /** Jackson's WRITE_ENUMS_TO_LOWERCASE uses the default locale, in which "I" need not become "i". */
+    private static final class LowerCaseSerializer extends JsonSerializer<Object> {
+        @Override
+        public void serialize(Object value, JsonGenerator generator, SerializerProvider provider) throws IOException {
+            generator.writeString(((Enum<?>) value).name().toLowerCase(Locale.ROOT));
+        }
     }
 
     private static final class HexSerializer extends JsonSerializer<Bytes> {

@@ -12,7 +12,7 @@ public record NetworkAddress(String host, int port) {
             throw new IllegalArgumentException("host=\"" + host + "\"; expected a host name or an IP address");
         }
         if (port < 0 || port > MAX_PORT) {
-            throw new IllegalArgumentException("port=%d; expected 0 to %d".formatted(port, MAX_PORT));
+            throw new IllegalArgumentException("port=%s; expected 0 to %s".formatted(port, MAX_PORT));
         }
     }
 

@@ -37,7 +37,7 @@ public final class SecretKeyFile {
     private static String formatKey(byte[] secretKey) {
         if (secretKey.length != KEY_SIZE_BYTES) {
             throw new IllegalArgumentException(
-                    "secretKey has sizeBytes=%d; expected %d".formatted(secretKey.length, KEY_SIZE_BYTES));
+                    "secretKey has sizeBytes=%s; expected %s".formatted(secretKey.length, KEY_SIZE_BYTES));
         }
         return FORMAT_TAG + " " + HexFormat.of().formatHex(secretKey) + "\n";
     }

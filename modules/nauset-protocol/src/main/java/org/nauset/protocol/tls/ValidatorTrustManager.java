@@ -36,7 +36,7 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
     public static ValidatorTrustManager createForValidator(Genesis genesis, SigningContext context, int expectedIndex) {
         if (expectedIndex < 0 || expectedIndex >= genesis.getValidatorCount()) {
             throw new IllegalArgumentException(
-                    "expectedIndex=%d; expected 0 to %d".formatted(expectedIndex, genesis.getValidatorCount() - 1));
+                    "expectedIndex=%s; expected 0 to %s".formatted(expectedIndex, genesis.getValidatorCount() - 1));
         }
         return new ValidatorTrustManager(genesis, context, expectedIndex);
     }
@@ -60,19 +60,19 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
         Endorsement endorsement = Endorsement.readFrom(certificate);
         int validatorIndex = endorsement.validatorIndex();
         if (validatorIndex >= members.size()) {
-            throw new CertificateException("the certificate has validatorIndex=%d; expected below validatorCount=%d"
+            throw new CertificateException("the certificate has validatorIndex=%s; expected below validatorCount=%s"
                     .formatted(validatorIndex, members.size()));
         }
         if (expectedIndex != ANY_VALIDATOR && validatorIndex != expectedIndex) {
             throw new CertificateException(
-                    "the certificate has validatorIndex=%d; expected %d".formatted(validatorIndex, expectedIndex));
+                    "the certificate has validatorIndex=%s; expected %s".formatted(validatorIndex, expectedIndex));
         }
         byte[] message = Endorsement.createMessage(context, validatorIndex, certificate.getPublicKey());
         byte[] validatorKey = members.get(validatorIndex).validatorPublicKey().toByteArray();
         if (!Ed25519Keys.decodeVerifyingKey(validatorKey)
                 .verify(message, endorsement.signature().toByteArray())) {
             throw new CertificateException(
-                    "the certificate is not endorsed by validatorIndex=%d of clusterId=%s; it may have been made for another cluster's genesis file, or the genesis file was edited"
+                    "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; it may have been made for another cluster's genesis file, or the genesis file was edited"
                             .formatted(validatorIndex, context.clusterId()));
         }
     }
@@ -118,7 +118,7 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
 
     private void checkChain(X509Certificate[] chain) throws CertificateException {
         if (chain.length != 1) {
-            throw new CertificateException("certificateCount=%d; expected 1".formatted(chain.length));
+            throw new CertificateException("certificateCount=%s; expected 1".formatted(chain.length));
         }
         checkCertificate(chain[0]);
     }

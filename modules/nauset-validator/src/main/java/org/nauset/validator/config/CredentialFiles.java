@@ -60,7 +60,7 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
         } else if (keyIndex != validatorIndex) {
             throw new ConfigException(
                     validatorKeyFile,
-                    "genesis_file lists this key at index %d; expected the key for validator_index=%d"
+                    "genesis_file lists this key at index %s; expected the key for validator_index=%s"
                             .formatted(keyIndex, validatorIndex));
         }
         return key;
@@ -80,7 +80,7 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
         if (!publicKey.equals(expectedPublicKey)) {
             throw new ConfigException(
                     file,
-                    "the key has publicKey=%s; the genesis file expects %s for validator_index=%d"
+                    "the key has publicKey=%s; the genesis file expects %s for validator_index=%s"
                             .formatted(publicKey.toHex(), expectedPublicKey.toHex(), validatorIndex));
         }
         return key;

@@ -36,7 +36,7 @@ public record ValidatorConfig(
         if (validatorIndex >= genesis.getValidatorCount()) {
             throw config.createError(
                     "validator_index",
-                    "has value=%d; expected 0 to %d, unless genesis_file belongs to another cluster"
+                    "has value=%s; expected 0 to %s, unless genesis_file belongs to another cluster"
                             .formatted(validatorIndex, genesis.getValidatorCount() - 1));
         }
         NetworkConfig network = NetworkConfig.read(config, genesis, validatorIndex);

@@ -18,7 +18,7 @@ record Hello(Digest clusterId, Lane lane) {
             int formatVersion = reader.readUnsignedShort();
             if (formatVersion != SigningContext.FORMAT_VERSION) {
                 throw new MalformedException(
-                        "formatVersion=%d; expected %d".formatted(formatVersion, SigningContext.FORMAT_VERSION));
+                        "formatVersion=%s; expected %s".formatted(formatVersion, SigningContext.FORMAT_VERSION));
             }
             Digest clusterId = reader.readDigest();
             if (!clusterId.equals(expectedClusterId)) {

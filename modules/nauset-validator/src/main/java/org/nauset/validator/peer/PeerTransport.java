@@ -250,7 +250,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     private PeerLink getLink(int peerIndex, Lane lane) {
         PeerLink link = findLink(peerIndex, lane);
         if (link == null) {
-            throw new IllegalArgumentException("peerIndex=%d; expected a validator index other than validatorIndex=%d"
+            throw new IllegalArgumentException("peerIndex=%s; expected a validator index other than validatorIndex=%s"
                     .formatted(peerIndex, ownIndex));
         }
         return link;

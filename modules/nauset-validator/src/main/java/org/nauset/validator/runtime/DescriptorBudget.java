@@ -37,7 +37,7 @@ final class DescriptorBudget {
         int connectionCount = Math.clamp(descriptorLimit - reservedCount, 0, requestedCount);
         if (connectionCount < requestedCount) {
             String message =
-                    "descriptorLimit=%d allows only clientConnectionCount=%d; raise the hard limit on open files to %d (ulimit -n, LimitNOFILE)"
+                    "descriptorLimit=%s allows only clientConnectionCount=%s; raise the hard limit on open files to %s (ulimit -n, LimitNOFILE)"
                             .formatted(descriptorLimit, connectionCount, reservedCount + requestedCount);
             if (connectionCount < MIN_CLIENT_CONNECTION_COUNT) {
                 throw new ConfigException(message);

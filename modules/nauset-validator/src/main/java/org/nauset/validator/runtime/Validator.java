@@ -114,7 +114,7 @@ public final class Validator implements AutoCloseable {
             resources.closeResources(termination::reportFailure);
             Throwable cause = termination.waitForOutcome().orElse(exception);
             throw new IllegalStateException(
-                    "validatorIndex=%d cannot start: %s".formatted(config.validatorIndex(), cause.getMessage()), cause);
+                    "validatorIndex=%s cannot start: %s".formatted(config.validatorIndex(), cause.getMessage()), cause);
         }
     }
 

@@ -34,6 +34,6 @@ public final class TestConfigFiles {
                 .write(keyDirectory.resolve("tls.pem"));
         return Files.writeString(
                 directory.resolve("validator.toml"),
-                "genesis_file = \"genesis.json\"\nvalidator_index = %d\n%s".formatted(validatorIndex, extraToml));
+                "genesis_file = \"genesis.json\"\nvalidator_index = %s\n%s".formatted(validatorIndex, extraToml));
     }
 }

@@ -112,7 +112,7 @@ class ValidatorProcessTest {
                 new StringBuilder("peer_listen_address = \"%s\"\n".formatted(TestSupport.findFreeAddress()));
         for (int index = 1; index < InProcessCluster.VALIDATOR_COUNT; index++) {
             int port = cluster.getConfig(index).network().peerListenAddress().port();
-            settings.append("peer_addresses.%d = \"peer.test:%d\"\n".formatted(index, port));
+            settings.append("peer_addresses.%s = \"peer.test:%s\"\n".formatted(index, port));
         }
         Files.writeString(cluster.getConfigFile(0), settings, StandardOpenOption.APPEND);
 

@@ -66,7 +66,7 @@ public record Announcement(
             throw new IllegalArgumentException("validator_key_proof is invalid");
         }
         if (announcement.encryptionKeys.getLength() != ENCRYPTION_KEYS_SIZE_BYTES) {
-            throw new IllegalArgumentException("encryption_keys has sizeBytes=%d; expected %d"
+            throw new IllegalArgumentException("encryption_keys has sizeBytes=%s; expected %s"
                     .formatted(announcement.encryptionKeys.getLength(), ENCRYPTION_KEYS_SIZE_BYTES));
         }
         return announcement;

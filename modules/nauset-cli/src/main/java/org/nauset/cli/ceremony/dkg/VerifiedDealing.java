@@ -33,7 +33,7 @@ public final class VerifiedDealing {
         digest = document.computeDigest().toBytes();
         encryptedShares = dealing.encryptedShares();
         if (encryptedShares.size() != roster.getMemberCount()) {
-            throw new IllegalArgumentException("encrypted_shares has %d elements; expected memberCount=%d"
+            throw new IllegalArgumentException("encrypted_shares has %s elements; expected memberCount=%s"
                     .formatted(encryptedShares.size(), roster.getMemberCount()));
         }
         byte[] proofMessage = roster.createContextMessage(dealerIndex);

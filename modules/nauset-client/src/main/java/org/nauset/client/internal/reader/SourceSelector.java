@@ -84,7 +84,7 @@ final class SourceSelector {
             ReaderPort port,
             RandomGenerator random) {
         this.port = port;
-        pool = new StandbyPool(validators, preferredCount, faultBound, port, random);
+        pool = new StandbyPool(validators, preferredCount, Math.max(faultBound + 1, MAX_RANGE_COUNT), port, random);
         buffer = new BlockBuffer(fromPosition, port::deliverBlock);
     }
 

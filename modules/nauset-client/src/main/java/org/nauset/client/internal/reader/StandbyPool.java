@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Keeps connections to the preferred validators and to f + 1 others, and polls their checkpoints. One of them is honest,
+ * Keeps connections to the preferred validators and to at least f + 1 others, and polls their checkpoints. One of them is honest,
  * so the reader learns of every block within a poll interval, without trusting a clock. Only a fault ends a connection.
  */
 final class StandbyPool {
@@ -25,9 +25,10 @@ final class StandbyPool {
     private final RandomGenerator random;
 
     /** @param validators in order of preference; the first preferredCount are always connected */
-    StandbyPool(List<Integer> validators, int preferredCount, int faultBound, ReaderPort port, RandomGenerator random) {
+    StandbyPool(
+            List<Integer> validators, int preferredCount, int standbyCount, ReaderPort port, RandomGenerator random) {
         validators.forEach(index -> links.put(index, new ReaderLink(index, links.size() < preferredCount)));
-        standbyCount = faultBound + 1;
+        this.standbyCount = standbyCount;
         this.port = port;
         this.random = random;
     }

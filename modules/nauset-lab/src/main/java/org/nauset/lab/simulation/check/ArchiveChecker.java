@@ -64,7 +64,7 @@ public final class ArchiveChecker {
         if (foundHeight != height || positionByOrdinal != entry.position() || positionBySequence != entry.position()) {
             throw new InvariantViolation(
                     "archive_indexes",
-                    "validator=%d has height=%d, positionByOrdinal=%d, positionBySequence=%d for %s at height=%d"
+                    "validator=%s has height=%s, positionByOrdinal=%s, positionBySequence=%s for %s at height=%s"
                             .formatted(
                                     validatorIndex, foundHeight, positionByOrdinal, positionBySequence, entry, height));
         }

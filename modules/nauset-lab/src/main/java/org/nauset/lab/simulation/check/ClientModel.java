@@ -92,7 +92,7 @@ public final class ClientModel {
         if (!condition) {
             throw new InvariantViolation(
                     invariant,
-                    "%s with lowestOpenSequence=%d, nextOrdinal=%d, isEnrolled=%b, isRevoked=%b"
+                    "%s with lowestOpenSequence=%s, nextOrdinal=%s, isEnrolled=%b, isRevoked=%b"
                             .formatted(entry, lowestOpenSequence, nextOrdinal, isEnrolled, isRevoked));
         }
     }

@@ -86,7 +86,7 @@ public final class LedgerChecker {
         if (expected != null && !expected.equals(digest)) {
             throw new InvariantViolation(
                     "agreement",
-                    "validator=%d has headerDigest=%s at height=%d; expected %s"
+                    "validator=%s has headerDigest=%s at height=%s; expected %s"
                             .formatted(validatorIndex, digest, height, expected));
         }
     }

@@ -84,7 +84,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     @Override
     public void handleMessage(int peerIndex, VerifiedMessage message) {
-        context.traceEvent(() -> "v%d <- v%d %s"
+        context.traceEvent(() -> "v%s <- v%s %s"
                 .formatted(validator.getIndex(), peerIndex, ProcessMonitor.describeMessage(message.getMessage())));
         runInput(() -> {
             if (adversary != null) {

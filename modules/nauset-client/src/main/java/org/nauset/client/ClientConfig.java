@@ -34,8 +34,13 @@ public record ClientConfig(
         int maxEnvelopeInstructions,
         int maxInFlightInstructions) {
 
-    /** Half of the default sequence window, so that a full pipeline stays inside it. */
-    public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 32_768;
+    /** The default sequence window. */
+    public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
+
+    public ClientConfig {
+        validatorAddresses = Map.copyOf(validatorAddresses);
+        preferredValidators = List.copyOf(preferredValidators);
+    }
 
     /** @throws ConfigException if a key is missing, unknown or out of range */
     public static ClientConfig read(Path path) {

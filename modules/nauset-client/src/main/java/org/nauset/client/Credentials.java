@@ -19,11 +19,12 @@ public final class Credentials {
 
     /** @param seed the 32-byte Ed25519 private key */
     public static Credentials create(CallerRole role, int memberIndex, byte[] seed) {
-        return create(role, memberIndex, Ed25519Keys.createSigningKey(seed));
+        return create(role, memberIndex, Ed25519Keys.createSigningKey(seed.clone()));
     }
 
     public static Credentials create(CallerRole role, int memberIndex, SigningKey key) {
-        return new Credentials(new Caller(role, memberIndex, Bytes.wrap(key.getPublicKey())), key);
+        return new Credentials(
+                new Caller(role, memberIndex, Bytes.wrap(key.getPublicKey().clone())), key);
     }
 
     public Caller getCaller() {

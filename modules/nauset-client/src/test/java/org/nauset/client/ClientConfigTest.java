@@ -31,7 +31,7 @@ class ClientConfigTest {
         ClientConfig config = ClientConfig.read(file);
         assertThat(config.keyFile()).isEqualTo(directory.resolve("gateway.key"));
         assertThat(config.validatorAddresses()).containsExactly(Map.entry(3, new NetworkAddress("127.0.0.1", 7000)));
-        assertThat(new ValidatorDirectory(4, config.preferredValidators(), 0).listValidators(2, 0))
+        assertThat(new ValidatorDirectory(4, config.preferredValidators()).listValidators(2, new Random(1)))
                 .startsWith(3, 1)
                 .hasSize(4);
     }

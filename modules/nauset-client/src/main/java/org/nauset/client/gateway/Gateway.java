@@ -8,20 +8,25 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.client.internal.transport.NetworkGatewayPorts;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Submits instructions under one gateway key, and follows each to a verified receipt through crashes, censorship and
  * overload of validators. Thread-safe; no method blocks. Use each key in one Gateway at a time.
  *
- * <p>A submit method that throws has signed nothing, so that instruction will never become final.
+ * <p>A submit method that throws has signed nothing, so that instruction will never become final. Payloads are copied.
  */
 public final class Gateway implements AutoCloseable {
     private final InstructionTable table;
@@ -29,10 +34,10 @@ public final class Gateway implements AutoCloseable {
     private final int maxPayloadBytes;
     private final List<Submission> resumedSubmissions = new ArrayList<>();
 
-    private Gateway(ClientContext context, InstructionTable table, GatewayDriver driver) {
+    private Gateway(ProtocolParameters parameters, InstructionTable table, GatewayDriver driver) {
         this.table = table;
         this.driver = driver;
-        maxPayloadBytes = context.getGenesis().parameters().maxPayloadBytes();
+        maxPayloadBytes = parameters.maxPayloadBytes();
     }
 
     /**
@@ -51,10 +56,16 @@ public final class Gateway implements AutoCloseable {
                 "memberIndex",
                 credentials.getCaller().memberIndex(),
                 context.getGenesis().getValidatorCount());
-        InstructionTable table = new InstructionTable(settings, start.nextSequence());
-        GatewayDriver driver =
-                new GatewayDriver(context, credentials, settings, table, start.nextOrdinal(), receiptListener);
-        Gateway gateway = new Gateway(context, table, driver);
+        return open(new NetworkGatewayPorts(context, credentials), settings, start, receiptListener);
+    }
+
+    /** Runs a gateway in a simulation. Like the internal packages, this method may change in any release. */
+    public static Gateway open(
+            GatewayPorts ports, GatewaySettings settings, GatewayStart start, Consumer<Receipt> receiptListener) {
+        ProtocolParameters parameters = ports.getGenesis().parameters();
+        InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
+        GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
+        Gateway gateway = new Gateway(parameters, table, driver);
         start.resentPayloads().values().forEach(gateway::checkPayload);
         Set<Long> openSequences = new TreeSet<>(start.resentPayloads().keySet());
         openSequences.addAll(start.cancelledSequences());
@@ -87,7 +98,7 @@ public final class Gateway implements AutoCloseable {
      */
     public Submission submit(Bytes payload, LongConsumer sequenceRecorder) {
         checkPayload(payload);
-        PendingInstruction instruction = table.addNext(payload);
+        PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload));
         boolean isRecorded = false;
         try {
             sequenceRecorder.accept(instruction.sequence);
@@ -102,12 +113,12 @@ public final class Gateway implements AutoCloseable {
      * Submits payload under the application's sequence number. Repeating the call is safe: if the number is already
      * final, the outcome holds the original receipt. The application must submit or cancel every lower number.
      *
-     * @throws ClientException like {@link #submit(Bytes)}
+     * @throws ClientException like {@link #submit(Bytes)}, or BEYOND_WINDOW
      */
     public Submission submit(long sequence, Bytes payload) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
         checkPayload(payload);
-        PendingInstruction instruction = table.addSupplied(sequence, payload);
+        PendingInstruction instruction = table.addSupplied(sequence, GatewayStart.copyPayload(payload));
         driver.addRequest(instruction, false);
         return instruction.toSubmission();
     }
@@ -127,16 +138,24 @@ public final class Gateway implements AutoCloseable {
 
     /** Completes when the in-flight limit allows an instruction, or the gateway is closed. It reserves nothing. */
     public CompletableFuture<Void> waitForCapacity() {
-        return table.waitForCapacity();
+        return GuardedFuture.createCopy(table.waitForCapacity());
     }
 
     /** Completes at the first TLS connection. Instructions may be submitted before that. */
     public CompletableFuture<Void> waitForConnection() {
-        return driver.getConnectionFuture().copy();
+        return GuardedFuture.createCopy(driver.getConnectionFuture());
     }
 
     public GatewayStatistics getStatistics() {
-        return driver.createStatistics();
+        return table.createStatistics(driver.getRouterStatistics());
+    }
+
+    /**
+     * Explains a delay: the newest refusal since the last receipt, or else the newest connection failure; null if there is
+     * neither. It is one validator's claim.
+     */
+    public @Nullable ClientException getLastError() {
+        return driver.getRouterStatistics().lastError();
     }
 
     /** Stops at once. Open outcomes fail, although their instructions may still become final. */

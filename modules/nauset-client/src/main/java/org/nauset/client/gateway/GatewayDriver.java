@@ -1,106 +1,122 @@
 package org.nauset.client.gateway;
 
-import io.netty.channel.EventLoop;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
-import org.nauset.client.Credentials;
-import org.nauset.client.internal.routing.Backoff;
+import org.nauset.client.gateway.EnvelopeBatcher.PendingEnvelope;
+import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.client.internal.routing.Router;
+import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.grpc.EnvelopeResult;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.SubmitResponse;
+import org.nauset.protocol.grpc.GatewayStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one gateway on one event loop: sends its envelopes, delivers its receipts and reacts to failures. */
-@SuppressWarnings("FutureReturnValueIgnored") // A scheduled flush is never cancelled.
-final class GatewayDriver implements ValidatorLink.Listener {
+/**
+ * Runs one gateway on its ports: turns instructions into envelopes for the router, and receipts into outcomes.
+ *
+ * <pre>
+ * CONNECTING -> RUNNING   the first validator's status agrees with the GatewayStart
+ * CONNECTING -> CHECKING  it shows more history, so the next sequence numbers may be final already
+ * CHECKING -> RUNNING     the lookup of a new instruction's number finds no receipt
+ * </pre>
+ *
+ * No number that the gateway assigns is signed before RUNNING, so its receipt until then is certainly another process's.
+ */
+final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayDriver.class);
-    /** A busy gateway sends at most one message in this time, which is small against a round of 50 ms. */
-    private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** A busy gateway sends one request in this time, or in a fixed fraction of its latency if that is longer. */
+    private static final long MIN_FLUSH_INTERVAL_MILLIS = 4;
 
-    private static final long BATCHING_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** The timer's period while an envelope is late or waits for a link. */
-    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long BATCHING_FLUSH_INTERVAL_MILLIS = 10;
+    private static final int FLUSHES_PER_LATENCY = 64;
+    /** The interval of steps while the gateway is limited or an envelope is this old. */
+    private static final long REVIEW_INTERVAL_MILLIS = 2000;
 
-    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
-    /** A burst is divided among the active links in messages of this many envelopes. */
-    private static final int MAX_REQUEST_ENVELOPES = 128;
+    private static final long STALL_REPORT_MILLIS = 10_000;
 
-    private static final long STALL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    /** An event loop that is this late cannot keep up with the application, and does not see validators' refusals. */
-    private static final long MAX_FLUSH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private enum State {
+        CONNECTING,
+        CHECKING,
+        RUNNING
+    }
 
     private record Request(PendingInstruction instruction, boolean isCancellation) {}
 
-    private final ClientContext context;
-    private final Credentials credentials;
-    private final GatewaySettings settings;
+    private final GatewayPorts ports;
+    private final Digest gatewayId;
+    private final long minFlushIntervalMillis;
     private final InstructionTable table;
+    private final long startMillis;
+    private final long firstOrdinal;
+    private final long firstSequence;
     private final Consumer<Receipt> receiptListener;
-    private final EventLoop eventLoop;
-    private final Outbox outbox;
-    private final ValidatorSelector selector;
-    private final LinkSet links;
-    private final FailoverPolicy failoverPolicy;
-    private final StepTimer timer;
+    private final Router router;
+    private final EnvelopeBatcher batcher;
     private final ReceiptLookups lookups;
-    private final InFlightLimit inFlightLimit = new InFlightLimit(System.nanoTime());
+    private final InFlightLimit inFlightLimit;
     private final ErrorTally errors;
     private final CompletableFuture<Void> connectionFuture = new CompletableFuture<>();
-    private final AtomicLong failoverCount = new AtomicLong();
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    /** Bounded by the in-flight limit. Guarded by this; non-empty exactly while a flush is scheduled. */
+    /** Bounded by the in-flight limit. Guarded by this; non-empty only while a flush is scheduled. */
     private List<Request> requests = new ArrayList<>();
 
-    /** Guarded by this. */
-    private long firstRequestNanos;
+    private volatile long nextFlushMillis;
+    private volatile RouterStatistics routerStatistics;
+    private State state = State.CONNECTING;
+    /** The requests that wait for RUNNING. */
+    private List<Request> heldRequests = new ArrayList<>();
 
-    private final long firstOrdinal;
-    private long nextOrdinal;
-    private volatile long flushNanos;
-    private long stallReportNanos = System.nanoTime();
+    private long checkedSequence = -1;
+    /** The first validator's claim of the next ordinal before this gateway sent anything. */
+    private long hintedOrdinal;
+
+    private long timerMillis = Long.MAX_VALUE;
+    private long reviewMillis;
+    private long stallReportMillis;
 
     GatewayDriver(
-            ClientContext context,
-            Credentials credentials,
+            GatewayPorts ports,
             GatewaySettings settings,
             InstructionTable table,
-            long nextOrdinal,
+            GatewayStart start,
             Consumer<Receipt> receiptListener) {
-        this.context = context;
-        this.credentials = credentials;
-        this.settings = settings;
+        this.ports = ports;
         this.table = table;
-        this.nextOrdinal = nextOrdinal;
         this.receiptListener = receiptListener;
-        firstOrdinal = nextOrdinal;
-        flushNanos = System.nanoTime() - BATCHING_FLUSH_INTERVAL_NANOS;
-        eventLoop = context.selectEventLoop();
-        outbox = new Outbox(context, credentials, settings, eventLoop);
-        selector = new ValidatorSelector(context, credentials);
-        failoverPolicy = new FailoverPolicy(context, credentials, System.nanoTime());
-        timer = new StepTimer(eventLoop, failoverPolicy, this::runStep);
-        lookups = new ReceiptLookups(context, credentials.getClientId(), eventLoop, this::handleLookup);
-        errors = new ErrorTally(context.getGenesis());
-        links = new LinkSet(context, selector, this::openLink, settings.isOrdered(), System.nanoTime());
+        gatewayId = ports.getIdentity().computeId();
+        minFlushIntervalMillis =
+                settings.maxEnvelopeInstructions() > 1 ? BATCHING_FLUSH_INTERVAL_MILLIS : MIN_FLUSH_INTERVAL_MILLIS;
+        firstOrdinal = start.nextOrdinal();
+        firstSequence = start.nextSequence();
+        startMillis = ports.getMillis();
+        nextFlushMillis = startMillis;
+        reviewMillis = startMillis;
+        stallReportMillis = startMillis;
+        batcher = new EnvelopeBatcher(gatewayId, settings, ports.getGenesis().parameters());
+        inFlightLimit = new InFlightLimit(startMillis);
+        errors = new ErrorTally(ports.getGenesis());
+        lookups = new ReceiptLookups(ports, this);
+        // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
+        long streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + (hasEnrolment() ? 1 : 0);
+        router = new Router(ports, settings.isOrdered(), streamOrdinal, this);
+        routerStatistics = router.createStatistics();
     }
 
     void start() {
-        context.getConnectionBudget().addGateways(credentials.getCaller().memberIndex(), 1);
-        eventLoop.execute(this::runStep);
+        scheduleTask(0, this::handleEvent);
     }
 
     /** Thread-safe. */
@@ -108,22 +124,10 @@ final class GatewayDriver implements ValidatorLink.Listener {
         synchronized (this) {
             requests.add(new Request(instruction, isCancellation));
             if (requests.size() > 1) {
-                if (System.nanoTime() - firstRequestNanos > MAX_FLUSH_DELAY_NANOS) {
-                    // The flush sets the limit again.
-                    table.setLimit(0);
-                }
                 return;
             }
-            firstRequestNanos = System.nanoTime();
         }
-        long intervalNanos =
-                settings.maxEnvelopeInstructions() > 1 ? BATCHING_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS;
-        long delayNanos = flushNanos + intervalNanos - System.nanoTime();
-        if (delayNanos > 0) {
-            eventLoop.schedule(this::flushRequests, delayNanos, TimeUnit.NANOSECONDS);
-        } else {
-            eventLoop.execute(this::flushRequests);
-        }
+        scheduleTask(nextFlushMillis - ports.getMillis(), this::flushRequests);
     }
 
     /** Thread-safe. */
@@ -134,275 +138,261 @@ final class GatewayDriver implements ValidatorLink.Listener {
         table.close(reason).forEach(instruction -> instruction.outcome.completeExceptionally(reason));
         table.signalCapacity();
         connectionFuture.completeExceptionally(reason);
-        context.getConnectionBudget().addGateways(credentials.getCaller().memberIndex(), -1);
-        if (!eventLoop.isShuttingDown()) {
-            eventLoop.execute(links::close);
-        }
+        scheduleTask(0, () -> {
+            router.close();
+            lookups.close();
+        });
     }
 
     CompletableFuture<Void> getConnectionFuture() {
         return connectionFuture;
     }
 
-    GatewayStatistics createStatistics() {
-        return table.createStatistics(outbox.getResentCount(), failoverCount.get());
+    /** Thread-safe. */
+    RouterStatistics getRouterStatistics() {
+        return routerStatistics;
     }
 
     @Override
-    public void handleReceipts(ValidatorLink link, List<Receipt> receipts) {
-        long nowNanos = System.nanoTime();
-        long startOrdinal = nextOrdinal;
-        for (Receipt receipt : receipts) {
-            // Each link's stream began at or below nextOrdinal and has no gap, so this skips only repeats.
-            if (receipt.leaf().ordinal() == nextOrdinal && !isClosed.get()) {
-                nextOrdinal++;
-                deliverReceipt(receipt, nowNanos);
+    public void handleConnected() {
+        connectionFuture.complete(null);
+    }
+
+    @Override
+    public void handleStatus(@Nullable GatewayStatus status) {
+        if (state != State.CONNECTING) {
+            return;
+        }
+        hintedOrdinal = status == null ? firstOrdinal : status.getNextOrdinal();
+        boolean hasMoreHistory =
+                hintedOrdinal > firstSequence + 1 || (status != null && status.getLowestOpenSequence() > firstSequence);
+        transitionTo(hasMoreHistory ? State.CHECKING : State.RUNNING);
+    }
+
+    @Override
+    public void handleReceipt(Receipt receipt) {
+        EntryLeaf leaf = receipt.leaf();
+        errors.clear();
+        if (isClosed.get() || (leaf.ordinal() >= firstOrdinal && !callListener(receipt))) {
+            return;
+        }
+        if (leaf.kind() == EntryKind.REVOCATION) {
+            handleRevocation(receipt);
+        } else if (leaf.kind() != EntryKind.ENROLMENT) {
+            PendingInstruction instruction = removeInstruction(leaf.sequence(), receipt);
+            if (instruction != null) {
+                completeInstruction(instruction, receipt);
             }
         }
-        if (nextOrdinal > startOrdinal) {
-            context.getProgress()
-                    .recordReceiptHeight(receipts.get(0).checkpoint().header().height());
-            link.getHealth().recordDelivery(nowNanos);
-            links.recordDelivery(link, nowNanos);
+    }
+
+    @Override
+    public void handleLinkFailure(int validatorIndex, ClientException error) {
+        if (error.getCode() == ErrorCode.BAD_SIGNATURE && state != State.CONNECTING) {
+            // The genesis file and the key have worked, so the cause is on the network path and may pass.
+            return;
+        }
+        errors.addError(validatorIndex, error);
+        if (router.getNextOrdinal() == 0 && errors.isConfirmed(ErrorCode.PRUNED) && hasEnrolment()) {
+            // The first receipt is the enrolment's, on which no outcome depends.
+            router.skipOrdinal();
             errors.clear();
-            inFlightLimit.recordReceipts((nextOrdinal - startOrdinal) / outbox.getMeanEnvelopeInstructions(), nowNanos);
-            if (outbox.hasQueued()) {
-                runStep();
-            } else {
-                updateLimit(nowNanos);
-            }
         }
-    }
-
-    @Override
-    public void handleResponse(ValidatorLink link, SubmitResponse response) {
-        long nowNanos = System.nanoTime();
-        if (response.getHasBacklog()
-                || response.getResultsList().stream()
-                        .anyMatch(result -> result.getError().getCode() == ErrorCode.OVERLOADED)) {
-            links.recordBacklog(link, nowNanos);
-        }
-        for (EnvelopeResult result : response.getResultsList()) {
-            if (!result.hasError() || !outbox.requeueRejected(link, result)) {
-                continue;
-            }
-            ClientException error = ClientException.createForValidator(link.getValidatorIndex(), result.getError());
-            if (error.getCode() == ErrorCode.OVERLOADED) {
-                link.getHealth().recordRefusal(nowNanos);
-                inFlightLimit.recordRefusal(nowNanos);
-            }
-            switch (error.getCode()) {
-                case OVERLOADED, OUT_OF_ORDER, BEYOND_WINDOW, REVOKED ->
-                    link.getWindow().recordRejection(result.getError(), settings.isOrdered(), nowNanos);
-                default -> {
-                    if (error.getCode() != ErrorCode.UNAVAILABLE
-                            || !context.getProgress().isStalled(nowNanos)) {
-                        handleFailure(link, error, false);
-                        return;
-                    }
-                    // Without a quorum every validator refuses, so another connection would gain nothing.
-                    link.getWindow().recordRejection(result.getError(), settings.isOrdered(), nowNanos);
-                }
-            }
-        }
-        runStep();
-    }
-
-    @Override
-    public void handleFailure(ValidatorLink link, ClientException error, boolean isInvalidReply) {
-        long nowNanos = System.nanoTime();
-        if (isInvalidReply && link.getHealth().markFaulty(nowNanos)) {
-            LOGGER.warn("Avoiding a validator: {}", error.getMessage());
-        } else if (error.getCode() != ErrorCode.UNAVAILABLE) {
-            selector.avoidValidator(link.getValidatorIndex(), nowNanos);
-        } else if (link.getHealth().markUnreachable(nowNanos)) {
-            LOGGER.debug("Avoiding a validator: {}", error.getMessage());
-        }
-        errors.addError(link.getValidatorIndex(), error);
         ClientException conclusive = errors.findConclusiveError();
         if (conclusive != null) {
             close(conclusive);
-            return;
-        }
-        leaveLink(link, false, nowNanos);
-        if (outbox.getEnvelopes().isEmpty()) {
-            // Idle gateways reconnect later, which leaves the handshake capacity to those that wait for a receipt.
-            timer.scheduleStep(nowNanos + Backoff.addJitter(IDLE_INTERVAL_NANOS / 4), nowNanos);
-        } else {
-            runStep();
         }
     }
 
-    private ValidatorLink openLink(int validatorIndex) {
-        ValidatorLink link = new ValidatorLink(context, credentials, validatorIndex, eventLoop, this);
-        link.getWindow().setInitialSize(inFlightLimit.computeInitialWindow(System.nanoTime()));
-        if (!connectionFuture.isDone()) {
-            link.getConnection().runWhenConnected(() -> connectionFuture.complete(null));
+    /** Does everything that is due, and schedules the next timer. */
+    @Override
+    public void handleEvent() {
+        if (isClosed.get()) {
+            return;
         }
-        return link;
+        try {
+            runStep();
+        } catch (RuntimeException exception) {
+            closeAfterFailure("signing or sending failed", exception);
+        }
+    }
+
+    @Override
+    public void handleFoundReceipt(Receipt receipt) {
+        EntryLeaf leaf = receipt.leaf();
+        // The receipt stream delivers a later ordinal, so that the listener gets it before the outcome completes.
+        PendingInstruction instruction =
+                leaf.ordinal() < router.getNextOrdinal() ? removeInstruction(leaf.sequence(), null) : null;
+        if (instruction != null) {
+            completeInstruction(instruction, receipt);
+        }
+        handleEvent();
+    }
+
+    @Override
+    public void handleMissingReceipt(long sequence, ClientException error) {
+        if (error.getCode() == ErrorCode.PRUNED) {
+            PendingInstruction instruction = removeInstruction(sequence, null);
+            if (instruction != null) {
+                instruction.outcome.completeExceptionally(new ClientException(error.getError().toBuilder()
+                        .setMessage(
+                                "sequence=" + sequence + " was used earlier, and its receipt is no longer retained: "
+                                        + error.getError().getMessage())
+                        .build()));
+            }
+        } else if (state == State.CHECKING) {
+            transitionTo(State.RUNNING);
+        }
+        handleEvent();
     }
 
     private void flushRequests() {
-        long nowNanos = System.nanoTime();
-        flushNanos = nowNanos;
+
+        nextFlushMillis =
+                ports.getMillis() + Math.max(minFlushIntervalMillis, router.getLatencyMillis() / FLUSHES_PER_LATENCY);
         List<Request> taken;
         synchronized (this) {
             taken = requests;
             requests = new ArrayList<>();
         }
-        int previousEnvelopeCount = outbox.getEnvelopes().size();
+        signRequests(taken);
+    }
+
+    private void transitionTo(State nextState) {
+        state = nextState;
+        List<Request> released = heldRequests;
+        heldRequests = new ArrayList<>();
+        signRequests(released);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+    private void signRequests(List<Request> taken) {
         for (Request request : taken) {
             PendingInstruction instruction = request.instruction();
-            if (instruction.isResolved || isClosed.get()) {
+            if (instruction.outcome.isDone()) {
+                continue;
+            }
+            if (state != State.RUNNING && !instruction.isSupplied) {
+                heldRequests.add(request);
                 continue;
             }
             if (instruction.needsLookup) {
                 lookups.addSequence(instruction.sequence);
             }
             if (request.isCancellation()) {
-                outbox.addCancellation(instruction, nowNanos);
+                batcher.addCancellation(instruction, envelope -> releaseEnvelope(envelope, null));
             } else {
-                outbox.addInstruction(instruction, nowNanos);
+                batcher.addInstruction(instruction);
             }
         }
-        CompletableFuture<Void> signing = outbox.signEnvelopes(nowNanos);
-        links.recordNewEnvelopes(Math.max(0, outbox.getEnvelopes().size() - previousEnvelopeCount), nowNanos);
-        context.requestRoundTrips(credentials, nowNanos);
-        signing.thenRun(this::runStep).exceptionally(failure -> {
-            if (!isClosed.get()) {
-                LOGGER.error("Signing or sending failed; closing the gateway", failure);
-                close(new ClientException(ErrorCode.UNAVAILABLE, "signing or sending failed: " + failure.getMessage()));
-            }
-            return null;
-        });
+        List<PendingEnvelope> envelopes = batcher.takeEnvelopes();
+        ports.signEnvelopes(List.copyOf(Lists.transform(envelopes, pending -> pending.envelope)))
+                .thenAccept(signed -> routeEnvelopes(envelopes, signed))
+                .exceptionally(failure -> {
+                    closeAfterFailure("signing or sending failed", failure);
+                    return null;
+                });
     }
 
-    /** Does everything that is due, and schedules the next timer. */
+    private void routeEnvelopes(List<PendingEnvelope> envelopes, List<Envelope> signedEnvelopes) {
+        long nowMillis = ports.getMillis();
+        for (int index = 0; index < envelopes.size(); index++) {
+            PendingEnvelope pending = envelopes.get(index);
+            pending.envelope = signedEnvelopes.get(index);
+            if (pending.openCount > 0) {
+                router.addEnvelope(pending.envelope, nowMillis);
+            }
+        }
+        handleEvent();
+    }
+
     private void runStep() {
-        if (isClosed.get()) {
-            return;
+        long dueMillis = router.runStep();
+        routerStatistics = router.createStatistics();
+        long nowMillis = ports.getMillis();
+        if (state == State.CHECKING) {
+            checkNextSequence();
         }
-        long nowNanos = System.nanoTime();
-        if (failoverPolicy.tryStartSearch(outbox.getEnvelopes().size(), nowNanos)) {
-            leaveFailedLinks(nowNanos);
+        long waitedMillis = state == State.CONNECTING ? nowMillis - startMillis : router.getOldestAgeMillis(nowMillis);
+        if (waitedMillis >= REVIEW_INTERVAL_MILLIS && nowMillis - reviewMillis >= REVIEW_INTERVAL_MILLIS) {
+            reviewLateInstructions(waitedMillis, nowMillis);
         }
-        links.rebalanceLinks(outbox.getEnvelopes().size(), inFlightLimit.isCongested(nowNanos), nowNanos);
-        links.ensureConnected(nextOrdinal, outbox.getEnvelopes().size(), nowNanos);
-        boolean isProgressing = isProgressing(nowNanos);
-        while (outbox.hasQueued()) {
-            ValidatorLink link = links.selectLink(nowNanos);
-            if (link == null) {
-                break;
-            }
-            links.sendRequest(link, outbox.takeRequest(link, MAX_REQUEST_ENVELOPES, isProgressing, nowNanos));
+        boolean isLimited = table.updateLimit(inFlightLimit, nowMillis);
+        if (isLimited || waitedMillis > 0) {
+            dueMillis = Math.min(dueMillis, nowMillis + REVIEW_INTERVAL_MILLIS);
         }
-        lookups.startLookups(links.getSource());
-        updateLimit(nowNanos);
-        reportStall(nowNanos);
-        long delayNanos = links.getSource() == null ? Backoff.addJitter(IDLE_INTERVAL_NANOS / 16) : IDLE_INTERVAL_NANOS;
-        if (!outbox.getEnvelopes().isEmpty()) {
-            long ageNanos = outbox.getOldestAgeNanos(nowNanos);
-            long untilLateNanos = outbox.hasQueued() ? 0 : context.getProgress().getTimeoutNanos() - ageNanos;
-            // Older backlogs are polled less often, which bounds the timers of thousands of gateways during a pause.
-            delayNanos = Math.max(
-                    untilLateNanos, Math.max(RETRY_INTERVAL_NANOS, Math.min(ageNanos, IDLE_INTERVAL_NANOS) / 16));
-        }
-        timer.scheduleStep(nowNanos + delayNanos, nowNanos);
-    }
-
-    private void reportStall(long nowNanos) {
-        if (outbox.getOldestAgeNanos(nowNanos) > STALL_REPORT_NANOS
-                && nowNanos - stallReportNanos > STALL_REPORT_NANOS) {
-            stallReportNanos = nowNanos;
-            LOGGER.warn(
-                    "gatewayId={} has waited {} ms for a receipt: openEnvelopes={}, nextOrdinal={}, failovers={}, {}",
-                    credentials.getClientId(),
-                    TimeUnit.NANOSECONDS.toMillis(outbox.getOldestAgeNanos(nowNanos)),
-                    outbox.getEnvelopes().size(),
-                    nextOrdinal,
-                    failoverCount.get(),
-                    links);
-        }
-    }
-
-    private void updateLimit(long nowNanos) {
-        long envelopeLimit = inFlightLimit.computeLimit(links, outbox.getOldestAgeNanos(nowNanos), nowNanos);
-        table.setLimit((int) Math.min(Integer.MAX_VALUE, envelopeLimit * outbox.getMeanEnvelopeInstructions()));
+        scheduleTimer(Math.min(dueMillis, lookups.runStep(nowMillis)), nowMillis);
         table.signalCapacity();
     }
 
-    /** While receipts arrive, a refused envelope is waiting for its turn. Otherwise the refusal may be a lie. */
-    private boolean isProgressing(long nowNanos) {
-        return inFlightLimit.hasReceiptSince(nowNanos - context.getProgress().getTimeoutNanos());
-    }
-
-    private void leaveFailedLinks(long nowNanos) {
-        ValidatorLink retired = links.findLateRetiredLink(
-                outbox.getEnvelopes(), context.getProgress().getTimeoutNanos(), nowNanos);
-        if (retired != null) {
-            leaveLink(retired, false, nowNanos);
-        }
-        ValidatorLink source = links.getSource();
-        ValidatorLink failed = links.findFaultyLink(nowNanos);
-        // The survey has checked every validator for lag and forks, so such a one's replacement needs no race.
-        boolean isLate = failed == null
-                || !(failed.getHealth().isLagging(nowNanos)
-                        || failed.getHealth().isMuted());
-        timer.reportDelay(nowNanos);
-        context.getProgress().recordWait(outbox.getOldestAgeNanos(nowNanos), nowNanos);
-        if (failed == null && source != null) {
-            failed = failoverPolicy.findFailedLink(outbox.getEnvelopes(), source, isProgressing(nowNanos), nowNanos);
-            if (failed != null) {
-                selector.avoidValidator(failed.getValidatorIndex(), nowNanos);
-                lookups.addLateEnvelopes(outbox.getEnvelopes());
-            }
-        }
-        if (failed != null) {
-            leaveLink(failed, isLate, nowNanos);
+    /** Looks up the lowest open number. Only a number that the gateway has assigned itself needs the check. */
+    private void checkNextSequence() {
+        List<Long> sequences = table.listSequences(instruction -> !instruction.isSupplied, 1);
+        if (!sequences.isEmpty() && sequences.get(0) != checkedSequence) {
+            checkedSequence = sequences.get(0);
+            lookups.addSequence(checkedSequence);
         }
     }
 
-    private void leaveLink(ValidatorLink link, boolean isLate, long nowNanos) {
-        failoverCount.incrementAndGet();
-        links.removeLink(link, isLate, nowNanos);
-        outbox.requeueLink(link, isLate, nowNanos);
-    }
-
-    private void handleLookup(@Nullable Receipt receipt) {
-        if (receipt != null && receipt.leaf().ordinal() < nextOrdinal) {
-            PendingInstruction instruction =
-                    table.removeInstruction(receipt.leaf().sequence());
-            if (instruction != null) {
-                // A number that this process assigned cannot have become final before the process started.
-                boolean isForeign = !instruction.isSupplied && receipt.leaf().ordinal() < firstOrdinal;
-                completeInstruction(
-                        instruction,
-                        isForeign ? new Outcome(Outcome.Status.CONFLICT, receipt) : instruction.createOutcome(receipt));
-                table.signalCapacity();
-                lookups.addLateEnvelopes(outbox.getEnvelopes());
-            }
+    /** The stream never delivers a receipt below its start, which any instruction may have after a wrong GatewayStart. */
+    private void reviewLateInstructions(long waitedMillis, long nowMillis) {
+        reviewMillis = nowMillis;
+        boolean isStalled = waitedMillis >= STALL_REPORT_MILLIS && nowMillis - stallReportMillis >= STALL_REPORT_MILLIS;
+        if (isStalled) {
+            stallReportMillis = nowMillis;
+            LOGGER.warn(
+                    "gatewayId={} has waited {} ms for a validator: state={}, {}",
+                    gatewayId,
+                    waitedMillis,
+                    state,
+                    router);
         }
-        runStep();
+        if (state == State.RUNNING) {
+            lookups.repeatLookups(table.listSequences(
+                    instruction -> isStalled || instruction.needsLookup, ReceiptLookups.ROUND_SIZE));
+        }
     }
 
-    private void deliverReceipt(Receipt receipt, long nowNanos) {
-        EntryLeaf leaf = receipt.leaf();
+    /** A timer that an earlier one supersedes is not cancelled; it fires and does nothing. */
+    private void scheduleTimer(long dueMillis, long nowMillis) {
+        if (dueMillis < timerMillis) {
+            timerMillis = dueMillis;
+            scheduleTask(dueMillis - nowMillis, () -> {
+                if (timerMillis == dueMillis) {
+                    timerMillis = Long.MAX_VALUE;
+                    handleEvent();
+                }
+            });
+        }
+    }
+
+    private void scheduleTask(long delayMillis, Runnable task) {
+        try {
+            ports.scheduleTask(delayMillis, task);
+        } catch (RejectedExecutionException exception) {
+            close(new ClientException(ErrorCode.UNAVAILABLE, "the gateway's ClientContext is closed"));
+        }
+    }
+
+    private boolean hasEnrolment() {
+        return !ports.getGenesis().initialClients().contains(ports.getIdentity());
+    }
+
+    private boolean callListener(Receipt receipt) {
         try {
             receiptListener.accept(receipt);
+            return true;
         } catch (RuntimeException | Error exception) {
-            LOGGER.error("The receipt listener failed at ordinal={}; closing the gateway", leaf.ordinal(), exception);
-            close(new ClientException(
-                    ErrorCode.UNAVAILABLE, "the receipt listener failed at ordinal=" + leaf.ordinal()));
-            return;
+            closeAfterFailure(
+                    "the receipt listener failed at ordinal=" + receipt.leaf().ordinal(), exception);
+            return false;
         }
-        if (leaf.kind() == EntryKind.REVOCATION) {
-            handleRevocation(receipt);
-        } else if (leaf.kind() != EntryKind.ENROLMENT) {
-            PendingInstruction instruction = table.removeInstruction(leaf.sequence());
-            if (instruction != null) {
-                recordLatency(instruction.envelope, nowNanos);
-                completeInstruction(instruction, instruction.createOutcome(receipt));
-            }
+    }
+
+    private void closeAfterFailure(String description, Throwable failure) {
+        if (!isClosed.get()) {
+            LOGGER.error("Closing gatewayId={}: {}", gatewayId, description, failure);
+            close(new ClientException(ErrorCode.UNAVAILABLE, description + ": " + failure.getMessage()));
         }
     }
 
@@ -421,20 +411,38 @@ final class GatewayDriver implements ValidatorLink.Listener {
         close(reason);
     }
 
-    private void recordLatency(@Nullable PendingEnvelope envelope, long nowNanos) {
-        if (envelope != null && envelope.link != null && envelope.openCount == 1) {
-            // Crediting a censor with what another validator included would send further gateways to it.
-            if (!links.mayHaveRaced(envelope.sentNanos)) {
-                envelope.link.getHealth().recordInclusion(envelope.sentNanos, nowNanos);
+    /** @param streamedReceipt the receipt that the router is delivering, or null after a lookup */
+    private @Nullable PendingInstruction removeInstruction(long sequence, @Nullable Receipt streamedReceipt) {
+        PendingInstruction instruction = table.removeInstruction(sequence);
+        if (instruction != null) {
+            inFlightLimit.recordOutcome(ports.getMillis());
+            lookups.removeSequence(sequence);
+            if (instruction.envelope != null) {
+                releaseEnvelope(instruction.envelope, streamedReceipt);
             }
-            envelope.link.getWindow().recordReceipt();
-            failoverPolicy.recordReceipt(envelope, nowNanos);
+        }
+        return instruction;
+    }
+
+    private void completeInstruction(PendingInstruction instruction, Receipt receipt) {
+        EntryLeaf leaf = receipt.leaf();
+        Outcome outcome = instruction.createOutcome(receipt);
+        if (outcome.status() == Outcome.Status.FINAL
+                && !instruction.isSupplied
+                && leaf.ordinal() < Math.min(firstOrdinal, hintedOrdinal)) {
+            instruction.outcome.completeExceptionally(new ClientException(
+                    ErrorCode.UNAVAILABLE,
+                    "sequence=" + leaf.sequence() + " is final with an equal payload at ordinal=" + leaf.ordinal()
+                            + ", below the start's nextOrdinal=" + firstOrdinal
+                            + "; the GatewayStart is wrong, so an earlier process may have submitted that entry"));
+        } else {
+            instruction.outcome.complete(outcome);
         }
     }
 
-    private void completeInstruction(PendingInstruction instruction, Outcome outcome) {
-        instruction.isResolved = true;
-        outbox.releaseInstruction(instruction);
-        instruction.outcome.complete(outcome);
+    private void releaseEnvelope(PendingEnvelope pending, @Nullable Receipt streamedReceipt) {
+        if (--pending.openCount == 0) {
+            router.removeEnvelope(pending.envelope, streamedReceipt);
+        }
     }
 }

@@ -1,10 +1,12 @@
 package org.nauset.client.gateway;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -24,7 +26,7 @@ public record GatewayStart(
     public static final GatewayStart FIRST_USE = new GatewayStart(0, 0, Map.of(), Set.of());
 
     public GatewayStart {
-        resentPayloads = Map.copyOf(resentPayloads);
+        resentPayloads = Map.copyOf(Maps.transformValues(resentPayloads, GatewayStart::copyPayload));
         cancelledSequences = Set.copyOf(cancelledSequences);
         checkBelow("nextOrdinal", nextOrdinal, ByteReader.MAX_COUNTER);
         checkBelow("nextSequence", nextSequence, ByteReader.MAX_COUNTER);
@@ -44,9 +46,15 @@ public record GatewayStart(
      * @throws ClientException if the gateway is revoked or not enrolled, or no quorum answers within timeout
      */
     public static GatewayStart discover(ClientContext context, Credentials credentials, Duration timeout) {
+        CallbackGuard.checkMayBlock("GatewayStart.discover");
         try (StartDiscovery discovery = new StartDiscovery(context, credentials, timeout)) {
             return discovery.discoverStart();
         }
+    }
+
+    /** The application may reuse the array that it has wrapped. */
+    static Bytes copyPayload(Bytes payload) {
+        return Bytes.wrap(payload.toByteArray());
     }
 
     static void checkBelow(String name, long value, long limit) {

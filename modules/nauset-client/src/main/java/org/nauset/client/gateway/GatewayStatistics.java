@@ -1,8 +1,23 @@
 package org.nauset.client.gateway;
 
 /**
- * @param inFlightLimit the current value of the adaptive limit
- * @param resentEnvelopeCount envelopes sent again, after a refusal or a failover
- * @param failoverCount how often the gateway has left a validator because of a failure or a late receipt
+ * A gateway's state, and its counts since it was opened.
+ *
+ * @param inFlightCount the instructions without an outcome
+ * @param inFlightLimit the count at which submit refuses; below the configured maximum only under overload or in an outage
+ * @param resentEnvelopeCount the copies sent after an envelope's first, because of a refusal, a failure or a late receipt
+ * @param failoverCount how often the gateway has left its primary validator
+ * @param refusedCount the instructions that submit has refused as OVERLOADED
+ * @param primaryValidatorIndex the validator that gets new envelopes first, or -1 while the gateway searches for one
+ * @param linkCount the connections that are open or being opened
+ * @param latencyMillis the moving average of the time from sending an envelope to its receipt
  */
-public record GatewayStatistics(int inFlightCount, int inFlightLimit, long resentEnvelopeCount, long failoverCount) {}
+public record GatewayStatistics(
+        int inFlightCount,
+        int inFlightLimit,
+        long resentEnvelopeCount,
+        long failoverCount,
+        long refusedCount,
+        int primaryValidatorIndex,
+        int linkCount,
+        long latencyMillis) {}

@@ -2,12 +2,13 @@ package org.nauset.client.gateway;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -19,15 +20,18 @@ final class InstructionTable {
 
     private static final int RETRY_DELAY_MILLIS = 100;
 
-    private final Map<Long, PendingInstruction> instructions = new HashMap<>();
+    private final TreeMap<Long, PendingInstruction> instructions = new TreeMap<>();
+    private final int sequenceWindow;
     private final int maxLimit;
-    private volatile int limit;
+    private int limit;
+    private long refusedCount;
     private long nextSequence;
     private long inFlightBytes;
     private @Nullable CompletableFuture<Void> capacityFuture;
     private @Nullable ClientException closeReason;
 
-    InstructionTable(GatewaySettings settings, long nextSequence) {
+    InstructionTable(GatewaySettings settings, int sequenceWindow, long nextSequence) {
+        this.sequenceWindow = sequenceWindow;
         maxLimit = settings.maxInFlightInstructions();
         limit = maxLimit;
         this.nextSequence = nextSequence;
@@ -35,7 +39,7 @@ final class InstructionTable {
 
     /** Assigns the next sequence number. */
     synchronized PendingInstruction addNext(Bytes payload) {
-        checkCapacity();
+        checkCapacity(nextSequence);
         return addInstruction(new PendingInstruction(nextSequence, payload, false, false));
     }
 
@@ -43,7 +47,8 @@ final class InstructionTable {
     synchronized PendingInstruction addSupplied(long sequence, Bytes payload) {
         PendingInstruction existing = instructions.get(sequence);
         if (existing == null) {
-            checkCapacity();
+            checkWindow(sequence);
+            checkCapacity(sequence);
             return addInstruction(new PendingInstruction(sequence, payload, true, sequence < nextSequence));
         }
         if (!payload.equals(existing.payload)) {
@@ -55,6 +60,7 @@ final class InstructionTable {
     /** The limit does not apply, because a cancellation may be what unblocks the gateway. */
     synchronized PendingInstruction addCancellation(long sequence) {
         checkOpen();
+        checkWindow(sequence);
         PendingInstruction existing = instructions.get(sequence);
         return existing != null
                 ? existing
@@ -89,12 +95,23 @@ final class InstructionTable {
         return openInstructions;
     }
 
-    void setLimit(int adaptiveLimit) {
-        limit = Math.min(maxLimit, adaptiveLimit);
+    /** Returns whether the limit is below the configured one. */
+    synchronized boolean updateLimit(InFlightLimit inFlightLimit, long nowMillis) {
+        limit = Math.min(maxLimit, inFlightLimit.computeLimit(instructions.size(), refusedCount, nowMillis));
+        return limit < maxLimit;
+    }
+
+    /** Lowest first. */
+    synchronized List<Long> listSequences(Predicate<PendingInstruction> filter, int maxCount) {
+        return instructions.values().stream()
+                .filter(filter)
+                .limit(maxCount)
+                .map(instruction -> instruction.sequence)
+                .toList();
     }
 
     synchronized CompletableFuture<Void> waitForCapacity() {
-        if (closeReason != null || hasCapacity()) {
+        if (closeReason != null || hasCapacity(nextSequence)) {
             return CompletableFuture.completedFuture(null);
         }
         if (capacityFuture == null) {
@@ -108,7 +125,7 @@ final class InstructionTable {
         CompletableFuture<Void> future;
         synchronized (this) {
             future = capacityFuture;
-            if (future == null || (closeReason == null && !hasCapacity())) {
+            if (future == null || (closeReason == null && !hasCapacity(nextSequence))) {
                 return;
             }
             capacityFuture = null;
@@ -116,22 +133,49 @@ final class InstructionTable {
         future.complete(null);
     }
 
-    synchronized GatewayStatistics createStatistics(long resentEnvelopeCount, long failoverCount) {
-        return new GatewayStatistics(instructions.size(), limit, resentEnvelopeCount, failoverCount);
+    synchronized GatewayStatistics createStatistics(RouterStatistics router) {
+        return new GatewayStatistics(
+                instructions.size(),
+                limit,
+                router.resentEnvelopeCount(),
+                router.failoverCount(),
+                refusedCount,
+                router.primaryValidatorIndex(),
+                router.linkCount(),
+                router.latencyMillis());
     }
 
-    private boolean hasCapacity() {
-        return inFlightBytes < MAX_IN_FLIGHT_BYTES && instructions.size() < limit;
+    private long getLowestSequence(long newSequence) {
+        return instructions.isEmpty() ? newSequence : instructions.firstKey();
     }
 
-    private void checkCapacity() {
+    private boolean hasCapacity(long sequence) {
+        return inFlightBytes < MAX_IN_FLIGHT_BYTES
+                && instructions.size() < limit
+                && sequence - getLowestSequence(sequence) < sequenceWindow;
+    }
+
+    private void checkCapacity(long sequence) {
         checkOpen();
-        if (!hasCapacity()) {
+        if (!hasCapacity(sequence)) {
+            refusedCount++;
             throw new ClientException(ApiErrors.createError(
                     ErrorCode.OVERLOADED,
                     "inFlightCount=" + instructions.size() + " with inFlightBytes=" + inFlightBytes
+                            + " and lowestOpenSequence=" + getLowestSequence(sequence)
                             + " is at the gateway's limit; the instruction was not signed",
                     RETRY_DELAY_MILLIS));
+        }
+    }
+
+    /** No receipt can bring such a number within the window, so the instruction would wait for ever. */
+    private void checkWindow(long sequence) {
+        if (sequence - nextSequence >= sequenceWindow) {
+            throw new ClientException(
+                    ErrorCode.BEYOND_WINDOW,
+                    "sequence=" + sequence + "; expected less than sequenceWindow=" + sequenceWindow
+                            + " above nextSequence=" + nextSequence
+                            + ", because every lower number must be used first");
         }
     }
 

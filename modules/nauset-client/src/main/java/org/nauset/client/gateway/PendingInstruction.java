@@ -19,10 +19,7 @@ final class PendingInstruction {
 
     final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     /** The envelope that is resent for it: its cancellation, once there is one. */
-    @Nullable
-    PendingEnvelope envelope;
-
-    boolean isResolved;
+    EnvelopeBatcher.@Nullable PendingEnvelope envelope;
 
     PendingInstruction(long sequence, @Nullable Bytes payload, boolean isSupplied, boolean needsLookup) {
         this.sequence = sequence;
@@ -46,8 +43,9 @@ final class PendingInstruction {
             return new Outcome(
                     leaf.kind() == EntryKind.CANCELLATION ? Outcome.Status.CANCELLED : Outcome.Status.REVOKED, receipt);
         }
-        boolean isSamePayload =
-                payload == null || EntryLeaf.computePayloadDigest(payload).equals(leaf.payloadDigest());
-        return new Outcome(isSamePayload ? Outcome.Status.FINAL : Outcome.Status.CONFLICT, receipt);
+        // An equal payload under a number that this gateway has assigned but not signed is another process's payment.
+        boolean isOwn = (isSupplied || envelope != null)
+                && (payload == null || EntryLeaf.computePayloadDigest(payload).equals(leaf.payloadDigest()));
+        return new Outcome(isOwn ? Outcome.Status.FINAL : Outcome.Status.CONFLICT, receipt);
     }
 }

@@ -1,64 +1,131 @@
 package org.nauset.client.gateway;
 
-import io.netty.channel.EventLoop;
-import java.time.Duration;
-import java.util.Collection;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.grpc.ErrorCode;
 
-/** Requests the receipts that may precede a gateway's receipt stream. Confined to the gateway's event loop. */
+/**
+ * Requests the receipts that may precede a gateway's receipt stream, in rounds, over a connection of its own. It moves
+ * to the next validator after each round with an error. Only the event loop uses it.
+ */
 final class ReceiptLookups {
-    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
-    private static final int MAX_PARALLEL_LOOKUPS = 8;
+    interface Listener {
+        void handleFoundReceipt(Receipt receipt);
 
-    private final ClientContext context;
-    private final Digest clientId;
-    private final EventLoop eventLoop;
-    private final Consumer<@Nullable Receipt> resultHandler;
-    private final TreeSet<Long> queuedSequences = new TreeSet<>();
-    private int openLookupCount;
+        /** @param error PRUNED if f + 1 validators have said so; any other code is one validator's claim */
+        void handleMissingReceipt(long sequence, ClientException error);
+    }
 
-    /** @param resultHandler receives null if a lookup fails or finds no receipt */
-    ReceiptLookups(
-            ClientContext context, Digest clientId, EventLoop eventLoop, Consumer<@Nullable Receipt> resultHandler) {
-        this.context = context;
-        this.clientId = clientId;
-        this.eventLoop = eventLoop;
-        this.resultHandler = resultHandler;
+    static final int ROUND_SIZE = 16;
+    private static final long IDLE_MILLIS = 10_000;
+
+    private final GatewayPorts ports;
+    private final Listener listener;
+    /** By sequence number, the validators that have answered PRUNED. Bounded by the instructions in flight. */
+    private final TreeMap<Long, BitSet> queuedLookups = new TreeMap<>();
+
+    private @Nullable GatewayConnection connection;
+    private int validatorIndex;
+    private int openCount;
+    private boolean needsNextValidator;
+    private long roundEndMillis;
+
+    ReceiptLookups(GatewayPorts ports, Listener listener) {
+        this.ports = ports;
+        this.listener = listener;
+        validatorIndex = ports.getDirectory()
+                .listPreferred(ports.getIdentity().memberIndex())
+                .get(0);
     }
 
     void addSequence(long sequence) {
-        queuedSequences.add(sequence);
+        queuedLookups.computeIfAbsent(sequence, unusedSequence -> new BitSet());
     }
 
-    /** A receipt never arrives on the stream if the application's start ordinal or sequence number was wrong. */
-    void addLateEnvelopes(Collection<PendingEnvelope> envelopes) {
-        envelopes.stream()
-                .filter(envelope -> envelope.failoverCount > 0)
-                .limit(MAX_PARALLEL_LOOKUPS)
-                .forEach(envelope -> LongStream.range(0, envelope.payloadCount)
-                        .forEach(offset -> addSequence(envelope.firstSequence + offset)));
+    void removeSequence(long sequence) {
+        queuedLookups.remove(sequence);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed lookup is repeated after the next failover.
-    void startLookups(@Nullable ValidatorLink source) {
-        while (source != null && openLookupCount < MAX_PARALLEL_LOOKUPS && !queuedSequences.isEmpty()) {
-            openLookupCount++;
-            long sequence = queuedSequences.first();
-            queuedSequences.remove(sequence);
-            source.getConnection()
-                    .requestReceipt(context, clientId, sequence, LOOKUP_TIMEOUT)
-                    .whenCompleteAsync(
-                            (receipt, failure) -> {
-                                openLookupCount--;
-                                resultHandler.accept(receipt);
-                            },
-                            eventLoop);
+    /** Asks another validator, because NOT_FOUND may have been a lie. Does nothing while a round is open. */
+    void repeatLookups(List<Long> sequences) {
+        if (openCount == 0 && !sequences.isEmpty()) {
+            needsNextValidator = true;
+            sequences.forEach(this::addSequence);
         }
+    }
+
+    /** Returns when to call it again. */
+    long runStep(long nowMillis) {
+        if (openCount > 0) {
+            return Long.MAX_VALUE;
+        }
+        if (!queuedLookups.isEmpty()) {
+            startRound();
+        } else if (nowMillis - roundEndMillis >= IDLE_MILLIS) {
+            close();
+        }
+        return connection == null || openCount > 0 ? Long.MAX_VALUE : roundEndMillis + IDLE_MILLIS;
+    }
+
+    void close() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    private void startRound() {
+        if (needsNextValidator) {
+            needsNextValidator = false;
+            validatorIndex = (validatorIndex + 1) % ports.getGenesis().getValidatorCount();
+            close();
+        }
+        if (connection == null) {
+            // A failure of the connection also ends its lookups.
+            connection = ports.openConnection(validatorIndex, new GatewayConnection.Listener() {});
+        }
+        for (; openCount < ROUND_SIZE && !queuedLookups.isEmpty(); openCount++) {
+            Map.Entry<Long, BitSet> lookup = queuedLookups.pollFirstEntry();
+            connection.requestReceipt(
+                    lookup.getKey(),
+                    receipt -> {
+                        endLookup();
+                        listener.handleFoundReceipt(receipt);
+                    },
+                    error -> handleError(lookup.getKey(), lookup.getValue(), error));
+        }
+    }
+
+    private void handleError(long sequence, BitSet prunedValidators, ClientException error) {
+        endLookup();
+        needsNextValidator = needsNextValidator || error.getCode() != ErrorCode.NOT_FOUND;
+        if (error.getCode() == ErrorCode.PRUNED) {
+            prunedValidators.set(validatorIndex);
+        }
+        int nextIndex = (validatorIndex + 1) % ports.getGenesis().getValidatorCount();
+        boolean isConclusive =
+                prunedValidators.cardinality() > ports.getGenesis().getFaultBound();
+        if (isConclusive || prunedValidators.isEmpty()) {
+            listener.handleMissingReceipt(sequence, error);
+        } else if (prunedValidators.get(nextIndex)) {
+            listener.handleMissingReceipt(
+                    sequence, new ClientException(ErrorCode.NOT_FOUND, "every validator was asked"));
+        } else {
+            needsNextValidator = true;
+            queuedLookups.put(sequence, prunedValidators);
+            runStep(roundEndMillis);
+        }
+    }
+
+    private void endLookup() {
+        openCount--;
+        roundEndMillis = ports.getMillis();
     }
 }

@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -25,7 +27,6 @@ import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -161,9 +162,12 @@ final class StartDiscovery implements AutoCloseable {
                 while (sequences.size() < expectedCount
                         && sequence < Math.min(endSequence, openSequence + scanLength)) {
                     checkDeadline(expectedCount - sequences.size());
-                    List<CompletableFuture<Receipt>> lookups = LongStream.range(sequence, sequence + SCAN_BATCH_SIZE)
+                    List<CompletableFuture<Long>> lookups = LongStream.range(sequence, sequence + SCAN_BATCH_SIZE)
                             .filter(candidate -> !sequences.contains(candidate))
-                            .mapToObj(candidate -> requestReceipt(source, candidate))
+                            .mapToObj(candidate -> proveFinal(source, candidate)
+                                    .exceptionallyCompose(failure -> isPruned(failure)
+                                            ? confirmPruned(hints, candidate)
+                                            : CompletableFuture.failedFuture(failure)))
                             .toList();
                     if (!addFinalSequences(lookups, sequences)) {
                         break;
@@ -178,23 +182,49 @@ final class StartDiscovery implements AutoCloseable {
 
     /** A block that the last process saw may be known to only one of the honest validators that replied. */
     private void addProvenHints(List<Hint> hints, long openSequence, Set<Long> finalSequences) {
-        List<CompletableFuture<Receipt>> lookups = hints.stream()
+        List<CompletableFuture<Long>> lookups = hints.stream()
                 .filter(hint -> hint.status().getLowestOpenSequence() > openSequence)
-                .map(hint -> requestReceipt(hint, hint.status().getLowestOpenSequence() - 1))
+                .map(hint -> proveFinal(hint, hint.status().getLowestOpenSequence() - 1))
                 .toList();
         addFinalSequences(lookups, finalSequences);
     }
 
-    private CompletableFuture<Receipt> requestReceipt(Hint hint, long sequence) {
-        return hint.connection().requestReceipt(context, credentials.getClientId(), sequence, PROOF_TIMEOUT);
+    /** Completes with sequence if the validator has its receipt. */
+    private CompletableFuture<Long> proveFinal(Hint hint, long sequence) {
+        return hint.connection()
+                .requestReceipt(context, credentials.getClientId(), sequence, PROOF_TIMEOUT)
+                .thenApply(receipt -> sequence);
+    }
+
+    /** An honest validator answers PRUNED only for a final number. Fails with NOT_FOUND unless f + 1 validators do. */
+    private CompletableFuture<Long> confirmPruned(List<Hint> hints, long sequence) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        AtomicInteger prunedCount = new AtomicInteger();
+        AtomicInteger openCount = new AtomicInteger(hints.size());
+        for (Hint hint : hints) {
+            proveFinal(hint, sequence).whenComplete((proven, failure) -> {
+                if (failure == null || (isPruned(failure) && prunedCount.incrementAndGet() > genesis.getFaultBound())) {
+                    result.complete(sequence);
+                }
+                if (openCount.decrementAndGet() == 0) {
+                    result.completeExceptionally(
+                            new ClientException(ErrorCode.NOT_FOUND, "sequence=" + sequence + " has no receipt"));
+                }
+            });
+        }
+        return result;
+    }
+
+    private static boolean isPruned(Throwable failure) {
+        return Throwables.getRootCause(failure) instanceof ClientException error && error.getCode() == ErrorCode.PRUNED;
     }
 
     /** Returns false if a lookup failed with another error than NOT_FOUND. */
-    private static boolean addFinalSequences(List<CompletableFuture<Receipt>> lookups, Set<Long> sequences) {
+    private static boolean addFinalSequences(List<CompletableFuture<Long>> lookups, Set<Long> sequences) {
         boolean isResponsive = true;
-        for (CompletableFuture<Receipt> lookup : lookups) {
+        for (CompletableFuture<Long> lookup : lookups) {
             try {
-                sequences.add(ClientException.joinCall(lookup).leaf().sequence());
+                sequences.add(ClientException.joinCall(lookup));
             } catch (ClientException error) {
                 isResponsive &= error.getCode() == ErrorCode.NOT_FOUND;
             }

@@ -1,11 +1,16 @@
 package org.nauset.client.gateway;
 
 import java.util.concurrent.CompletableFuture;
+import org.nauset.client.internal.transport.GuardedFuture;
 
-/**
- * An instruction that the gateway has taken.
- *
- * @param outcome completes on an event loop. It fails only if the gateway closes first, which leaves the outcome
- *     unknown until a restart.
- */
-public record Submission(long sequence, CompletableFuture<Outcome> outcome) {}
+/** An instruction that the gateway has taken. */
+public record Submission(long sequence, CompletableFuture<Outcome> outcome) {
+    /**
+     * Returns a new future at each call, so a timeout or cancellation of one affects neither the instruction nor another
+     * caller. It completes on an event loop. If it fails with a ClientException, the instruction may still be final.
+     */
+    @Override
+    public CompletableFuture<Outcome> outcome() {
+        return GuardedFuture.createCopy(outcome);
+    }
+}

@@ -50,40 +50,6 @@ class GatewayLoadTest {
         offerLoad(gateways, 300, 2500);
         FakeCluster.assertAllFinal(submissions);
         assertThat(cluster.getLedger().getEntries()).hasSameSizeAs(submissions);
-        assertThat(cluster.getContext().getDirectory().getHealth(1).isFaulty(System.nanoTime()))
-                .isTrue();
-    }
-
-    @Test
-    void opensFewConnectionsWhileTheClusterPauses() throws InterruptedException {
-        int callCount = countSubmitCalls();
-        long startNanos = System.nanoTime();
-        cluster.setMaxBlockEnvelopes(0);
-        offerLoad(gateways, 300, 3000);
-        // The budget allows a burst of 5 failovers and 5 more per second, each to 3 validators.
-        double allowedCount = 15 + 15 * (System.nanoTime() - startNanos) / 1e9;
-        assertThat(countSubmitCalls() - callCount).isLessThanOrEqualTo((int) allowedCount);
-        cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
-        FakeCluster.assertAllFinal(submissions);
-    }
-
-    @Test
-    void keepsItsConnectionsWhileEveryValidatorLacksAQuorum() throws InterruptedException {
-        int callCount = countSubmitCalls();
-        long startNanos = System.nanoTime();
-        cluster.setMaxBlockEnvelopes(0);
-        offerLoad(gateways, 300, 500);
-        FakeCluster.waitUntil(() -> cluster.getContext().getProgress().isStalled(System.nanoTime()));
-        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.UNAVAILABLE));
-        offerLoad(gateways, 300, 1500);
-        // Only a gateway with one of the 5 tokens per second moves, to at most 3 validators.
-        double allowedCount = 15 + 15 * (System.nanoTime() - startNanos) / 1e9;
-        assertThat(countSubmitCalls() - callCount).isLessThanOrEqualTo((int) allowedCount);
-        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.HONEST));
-        cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
-        FakeCluster.assertAllFinal(submissions);
-        assertThat(refusedCount).isZero();
-        assertThat(cluster.getLedger().getEntries()).hasSameSizeAs(submissions);
     }
 
     @Test
@@ -99,21 +65,6 @@ class GatewayLoadTest {
                         .mapToInt(FakeValidator::getEnvelopeCount)
                         .sum())
                 .isLessThan(3 * submissions.size());
-    }
-
-    @Test
-    void spreadsAHeavyGatewayAndClosesTheExtraConnectionsWhenIdle() throws InterruptedException {
-        int callCount = countSubmitCalls();
-        offerLoad(gateways.subList(0, 1), 2000, 2000);
-        FakeCluster.assertAllFinal(submissions);
-        assertThat(countSubmitCalls()).isGreaterThan(callCount);
-        FakeCluster.waitUntil(() -> cluster.getContext().getConnectionBudget().getConnectionCount() == GATEWAY_COUNT);
-    }
-
-    private int countSubmitCalls() {
-        return cluster.getValidators().stream()
-                .mapToInt(FakeValidator::getSubmitCallCount)
-                .sum();
     }
 
     private void offerLoad(List<Gateway> senders, int ratePerSecond, int durationMillis) throws InterruptedException {

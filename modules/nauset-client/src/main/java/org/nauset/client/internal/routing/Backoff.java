@@ -1,6 +1,7 @@
 package org.nauset.client.internal.routing;
 
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** Exponential delays with jitter. */
 public final class Backoff {
@@ -8,7 +9,13 @@ public final class Backoff {
 
     /** Returns initialNanos doubled attemptIndex times, at most maxNanos, with jitter. */
     public static long computeDelayNanos(long initialNanos, int attemptIndex, long maxNanos) {
-        return addJitter((long) Math.min((double) maxNanos, Math.scalb((double) initialNanos, attemptIndex)));
+        return drawDelay(initialNanos, attemptIndex, maxNanos, ThreadLocalRandom.current());
+    }
+
+    /** Returns from 1 to 1.5 times the lower of maxDelay and initialDelay doubled attemptIndex times. */
+    public static long drawDelay(long initialDelay, int attemptIndex, long maxDelay, RandomGenerator random) {
+        long delay = (long) Math.min((double) maxDelay, Math.scalb((double) initialDelay, attemptIndex));
+        return delay + random.nextLong(delay / 2 + 1);
     }
 
     /** Returns from 1 to 1.5 times delayNanos. */

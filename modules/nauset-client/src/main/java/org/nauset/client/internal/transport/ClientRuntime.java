@@ -94,6 +94,9 @@ public final class ClientRuntime implements AutoCloseable {
                 .disableRetry()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ApiMessages.MAX_MESSAGE_BYTES)
+                // A standby link has no open call. From 30 days on, gRPC never closes an idle channel.
+                .idleTimeout(30, TimeUnit.DAYS)
+                .keepAliveWithoutCalls(true)
                 .keepAliveTime(2L * ApiMessages.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .build();
     }

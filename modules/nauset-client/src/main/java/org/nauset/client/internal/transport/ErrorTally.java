@@ -1,6 +1,5 @@
 package org.nauset.client.internal.transport;
 
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,26 +20,37 @@ public final class ErrorTally {
         errors.put(validatorIndex, error);
     }
 
+    /** Whether an honest validator is among those whose last error has this code. */
+    public boolean isConfirmed(ErrorCode code) {
+        return countErrors(code) > genesis.getFaultBound();
+    }
+
     public void clear() {
         errors.clear();
     }
 
     /**
      * Returns an error that makes further attempts pointless, or null. A validator that lags or retains little honestly
-     * reports NOT_ENROLLED or PRUNED, so those count only after every validator has failed.
+     * reports NOT_ENROLLED or PRUNED, so those count only after every validator has failed. A quorum
+     * includes an honest signer of every enrolment's block, so it suffices for NOT_ENROLLED.
      */
     public @Nullable ClientException findConclusiveError() {
         boolean hasTriedAll = errors.size() == genesis.getValidatorCount();
-        Map<ErrorCode, Integer> counts = new EnumMap<>(ErrorCode.class);
+        boolean isUnknownToQuorum = countErrors(ErrorCode.NOT_ENROLLED) >= genesis.getQuorumSize();
         for (ClientException error : errors.values()) {
             ErrorCode code = error.getCode();
             boolean isCandidate = !error.isRetryable()
+                    || (isUnknownToQuorum && code == ErrorCode.NOT_ENROLLED)
                     || (hasTriedAll && (code == ErrorCode.NOT_ENROLLED || code == ErrorCode.PRUNED));
-            if (isCandidate && counts.merge(code, 1, Integer::sum) > genesis.getFaultBound()) {
+            if (isCandidate && isConfirmed(code)) {
                 return error;
             }
         }
         return null;
+    }
+
+    private long countErrors(ErrorCode code) {
+        return errors.values().stream().filter(error -> error.getCode() == code).count();
     }
 
     /** The conclusive error if there is one, and otherwise UNAVAILABLE with message and the first validator's error. */

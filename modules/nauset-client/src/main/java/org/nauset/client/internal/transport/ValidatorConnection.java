@@ -1,5 +1,6 @@
 package org.nauset.client.internal.transport;
 
+import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
@@ -8,6 +9,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,8 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
@@ -37,15 +41,14 @@ public final class ValidatorConnection implements AutoCloseable {
     private final int validatorIndex;
     private final ManagedChannel channel;
     private final byte[] token;
-    private final Runnable closeListener;
+
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final Set<ClientCall<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
 
-    public ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token, Runnable closeListener) {
+    public ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token) {
         this.validatorIndex = validatorIndex;
         this.channel = channel;
         this.token = token;
-        this.closeListener = closeListener;
     }
 
     public int getValidatorIndex() {
@@ -119,12 +122,21 @@ public final class ValidatorConnection implements AutoCloseable {
         }
     }
 
+    public boolean isConnected() {
+        return channel.getState(false) == ConnectivityState.READY;
+    }
+
+    /** Runs action on the event loop when the established connection is lost or closed, even if no call is open. */
+    public void runWhenDisconnected(Runnable action) {
+        channel.notifyWhenStateChanged(ConnectivityState.READY, action);
+    }
+
     /** Ends all calls, and discards their unread messages. */
     @Override
     public void close() {
         if (!isClosed.getAndSet(true)) {
             channel.shutdownNow();
-            closeListener.run();
+
             openCalls.forEach(ValidatorConnection::discardMessages);
         }
     }
@@ -139,6 +151,17 @@ public final class ValidatorConnection implements AutoCloseable {
         } catch (RejectedExecutionException exception) {
             // The context was closed first, and its event loops with it.
         }
+    }
+
+    private static ApiError readError(Status status, Metadata trailers) {
+        Throwable cause = status.getCause();
+        if (cause != null && Throwables.getRootCause(cause) instanceof CertificateException rejection) {
+            return ApiErrors.createError(
+                    ErrorCode.BAD_SIGNATURE,
+                    rejection.getMessage()
+                            + "; genesis_file belongs to another cluster, or the validator's address is wrong");
+        }
+        return ApiErrors.readError(status, trailers);
     }
 
     private <Q, R> ClientCall<Q, R> startCall(
@@ -170,8 +193,8 @@ public final class ValidatorConnection implements AutoCloseable {
                     public void onClose(Status status, Metadata trailers) {
                         hasEnded.set(true);
                         openCalls.remove(call);
-                        endHandler.accept(ClientException.createForValidator(
-                                validatorIndex, ApiErrors.readError(status, trailers)));
+                        endHandler.accept(
+                                ClientException.createForValidator(validatorIndex, readError(status, trailers)));
                     }
                 },
                 headers);

@@ -1,172 +1,171 @@
-package org.nauset.client.gateway;
+package org.nauset.client.internal.transport;
 
+import com.google.common.base.Throwables;
 import io.grpc.ClientCall;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
-import org.nauset.client.Credentials;
-import org.nauset.client.internal.routing.ValidatorHealth;
-import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.grpc.WatchReceiptsRequest;
 
-/** A gateway's connection to one validator, with its Submit stream and optional receipt stream. Event loop only. */
-@SuppressWarnings("FutureReturnValueIgnored") // Neither the timer nor a signature verdict can fail.
-final class ValidatorLink {
-    /** Never called after the link is closed. */
-    interface Listener {
-        /** @param receipts verified, for this gateway, with ordinals that continue this link's stream */
-        void handleReceipts(ValidatorLink link, List<Receipt> receipts);
-
-        void handleResponse(ValidatorLink link, SubmitResponse response);
-
-        /** @param isInvalidReply true if the validator has sent something that an honest one never does */
-        void handleFailure(ValidatorLink link, ClientException error, boolean isInvalidReply);
-    }
-
-    /** A validator that does not answer stops counting against the process's handshake limit after this time. */
-    private static final long HANDSHAKE_SLOT_MILLIS = 500;
-
+/** A gateway's gRPC connection to one validator, with optional Submit and receipt streams. Event loop only. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback handles the failure.
+final class GrpcGatewayConnection implements GatewayConnection {
     /** From this many receipts, about 0.2 ms of hashing, a message is verified on a worker thread. */
     private static final int WORKER_RECEIPT_COUNT = 32;
+    /** Includes the handshake. Abandoning one that waits in a validator's queue would only add another. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
     private final ClientContext context;
     private final ValidatorConnection connection;
     private final EventLoop eventLoop;
     private final Digest gatewayId;
     private final Listener listener;
-    private final SendWindow window;
-    private final ClientCall<SubmitRequest, SubmitResponse> submitCall;
-    private @Nullable ReceiptStream receiptStream;
-    private long deliveryNanos;
-    /** When the link was opened, and later when its handshake finished. */
-    private long startNanos;
+    /** Opened at the first envelope, so that a standby link holds no stream at the validator. */
+    private @Nullable ClientCall<SubmitRequest, SubmitResponse> submitCall;
 
-    private boolean isConnected;
-    private boolean hasHandshakeSlot = true;
+    private @Nullable ReceiptStream receiptStream;
     private boolean isClosed;
 
-    ValidatorLink(
+    GrpcGatewayConnection(
             ClientContext context,
-            Credentials credentials,
-            int validatorIndex,
+            ValidatorConnection connection,
             EventLoop eventLoop,
+            Digest gatewayId,
             Listener listener) {
         this.context = context;
+        this.connection = connection;
         this.eventLoop = eventLoop;
+        this.gatewayId = gatewayId;
         this.listener = listener;
-        gatewayId = credentials.getClientId();
-        deliveryNanos = System.nanoTime();
-        startNanos = deliveryNanos;
-        window = new SendWindow(startNanos - TimeUnit.SECONDS.toNanos(1));
-        connection = context.openConnection(credentials, validatorIndex, eventLoop);
-        submitCall = connection.startStream(NausetGrpc.getSubmitMethod(), this::handleResponse, this::handleSubmitEnd);
-        context.getConnectionBudget().addHandshakes(1);
-        eventLoop.schedule(this::releaseHandshakeSlot, HANDSHAKE_SLOT_MILLIS, TimeUnit.MILLISECONDS);
-        connection.runWhenConnected(() -> {
-            isConnected = true;
-            startNanos = System.nanoTime();
-            releaseHandshakeSlot();
-        });
+        connection.runWhenConnected(this::handleConnected);
     }
 
-    boolean isConnected() {
-        return isConnected;
+    @Override
+    public void requestStatus() {
+        connection
+                .callUnary(
+                        NausetGrpc.getGetGatewayStatusMethod(),
+                        GetGatewayStatusRequest.getDefaultInstance(),
+                        STATUS_TIMEOUT)
+                .whenCompleteAsync(createCallback(listener::handleStatus, this::handleStatusError), eventLoop);
     }
 
-    long getStartNanos() {
-        return startNanos;
-    }
-
-    int getValidatorIndex() {
-        return connection.getValidatorIndex();
-    }
-
-    ValidatorConnection getConnection() {
-        return connection;
-    }
-
-    ValidatorHealth getHealth() {
-        return context.getDirectory().getHealth(getValidatorIndex());
-    }
-
-    SendWindow getWindow() {
-        return window;
-    }
-
-    boolean isClosed() {
-        return isClosed;
-    }
-
-    void sendRequest(SubmitRequest request) {
-        submitCall.sendMessage(request);
-    }
-
-    void startWatching(long fromOrdinal) {
-        if (receiptStream == null) {
-            receiptStream = new ReceiptStream(fromOrdinal);
-            deliveryNanos = System.nanoTime();
+    @Override
+    public void sendEnvelopes(List<Envelope> envelopes) {
+        if (submitCall == null) {
+            submitCall =
+                    connection.startStream(NausetGrpc.getSubmitMethod(), this::handleResponse, this::handleSubmitEnd);
         }
+        SubmitRequest.Builder request = SubmitRequest.newBuilder();
+        envelopes.forEach(envelope -> request.addEnvelopes(ApiMessages.toByteString(envelope.getEncoded())));
+        submitCall.sendMessage(request.build());
     }
 
-    void stopWatching() {
+    @Override
+    public void startReceipts(long fromOrdinal) {
+        receiptStream = new ReceiptStream(fromOrdinal);
+    }
+
+    @Override
+    public void stopReceipts() {
         if (receiptStream != null) {
             receiptStream.call.cancel("the gateway has another receipt source", null);
             receiptStream = null;
         }
     }
 
-    /** Whether a receipt arrived, or watching began, after sinceNanos. */
-    boolean hasDeliveredSince(long sinceNanos) {
-        return deliveryNanos - sinceNanos > 0;
-    }
-
-    void close() {
-        isClosed = true;
-        receiptStream = null;
-        connection.close();
-        releaseHandshakeSlot();
+    @Override
+    public void requestReceipt(
+            long sequence, Consumer<Receipt> receiptHandler, Consumer<ClientException> errorHandler) {
+        connection
+                .requestReceipt(context, gatewayId, sequence, LOOKUP_TIMEOUT)
+                .whenCompleteAsync(createCallback(receiptHandler, errorHandler), eventLoop);
     }
 
     @Override
-    public String toString() {
-        return "validator " + getValidatorIndex() + (isConnected ? "" : " connecting")
-                + (receiptStream == null ? "" : " at ordinal " + receiptStream.nextOrdinal);
+    public void close() {
+        isClosed = true;
+        receiptStream = null;
+        connection.close();
     }
 
-    private void releaseHandshakeSlot() {
-        if (hasHandshakeSlot) {
-            hasHandshakeSlot = false;
-            context.getConnectionBudget().addHandshakes(-1);
+    private <T> BiConsumer<T, @Nullable Throwable> createCallback(
+            Consumer<T> resultHandler, Consumer<ClientException> errorHandler) {
+        return (result, failure) -> {
+            if (isClosed) {
+                return;
+            }
+            if (failure == null) {
+                resultHandler.accept(result);
+            } else {
+                errorHandler.accept(
+                        Throwables.getRootCause(failure) instanceof ClientException error
+                                ? error
+                                : new ClientException(ErrorCode.UNAVAILABLE, failure.toString()));
+            }
+        };
+    }
+
+    private void handleConnected() {
+        if (!isClosed) {
+            connection.runWhenDisconnected(() -> reportFailure(ClientException.createForValidator(
+                    connection.getValidatorIndex(),
+                    ApiErrors.createError(ErrorCode.UNAVAILABLE, "the connection was lost"))));
+            listener.handleConnected();
+        }
+    }
+
+    /** A validator that is starting or lacks a quorum keeps its connection, which is needed as soon as it recovers. */
+    private void handleStatusError(ClientException error) {
+        if (error.getCode() == ErrorCode.UNAVAILABLE && connection.isConnected()) {
+            listener.handleStatus(null);
+        } else {
+            reportFailure(error);
         }
     }
 
     private void handleResponse(SubmitResponse response) {
-        if (!isClosed) {
+        if (!isClosed && submitCall != null) {
             submitCall.request(1);
-            listener.handleResponse(this, response);
+            listener.handleResponse(response);
         }
     }
 
     private void handleSubmitEnd(ClientException error) {
+        submitCall = null;
         // After a real revocation the receipt stream delivers the proof; after a false one the receipts become late.
-        if (!isClosed && error.getCode() != ErrorCode.REVOKED) {
-            listener.handleFailure(this, error, false);
+        if (error.getCode() != ErrorCode.REVOKED) {
+            reportFailure(error);
+        }
+    }
+
+    private void reportFailure(ClientException error) {
+        if (!isClosed) {
+            listener.handleFailure(error);
         }
     }
 
@@ -188,6 +187,11 @@ final class ValidatorLink {
 
         private void handleBatch(ReceiptBatch batch) {
             if (!equals(receiptStream)) {
+                return;
+            }
+            if (batch.getProofsCount() > 0 && nextOrdinal + batch.getProofsCount() <= listener.getNextOrdinal()) {
+                nextOrdinal += batch.getProofsCount();
+                deliverReceipts(List.of());
                 return;
             }
             Executor executor =
@@ -240,11 +244,14 @@ final class ValidatorLink {
                 if (!(exception.getCause() instanceof MalformedException cause)) {
                     throw exception;
                 }
-                reportInvalidReply(cause);
+                reportFailure(ClientException.createForInvalidReply(connection.getValidatorIndex(), cause));
                 return;
             }
-            deliveryNanos = System.nanoTime();
-            listener.handleReceipts(ValidatorLink.this, receipts);
+            deliverReceipts(receipts);
+        }
+
+        private void deliverReceipts(List<Receipt> receipts) {
+            listener.handleReceipts(receipts, nextOrdinal);
             if (endError != null) {
                 handleEnd(endError);
             } else {
@@ -256,13 +263,8 @@ final class ValidatorLink {
         private void handleEnd(ClientException error) {
             endError = error;
             if (equals(receiptStream) && !isVerifying) {
-                listener.handleFailure(ValidatorLink.this, error, false);
+                reportFailure(error);
             }
-        }
-
-        private void reportInvalidReply(MalformedException cause) {
-            listener.handleFailure(
-                    ValidatorLink.this, ClientException.createForInvalidReply(getValidatorIndex(), cause), true);
         }
     }
 }

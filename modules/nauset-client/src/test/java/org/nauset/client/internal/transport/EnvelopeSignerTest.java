@@ -1,4 +1,4 @@
-package org.nauset.client.gateway;
+package org.nauset.client.internal.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +14,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
@@ -40,19 +43,20 @@ class EnvelopeSignerTest {
     void keepsTheOrderOfLargeAndSmallBatches() {
         EventLoop eventLoop = cluster.getContext().selectEventLoop();
         EnvelopeSigner signer = new EnvelopeSigner(cluster.getContext(), credentials.getKey(), eventLoop);
-        List<PendingEnvelope> signed = new ArrayList<>();
+        List<Envelope> signed = new ArrayList<>();
         CompletableFuture<Void> last = CompletableFuture.completedFuture(signer)
                 .thenComposeAsync(
                         ignored -> {
-                            addEnvelopes(signer, 0, 500);
-                            assertThat(signer.signEnvelopes(signed::addAll)).isNotDone();
-                            addEnvelopes(signer, 500, 501);
-                            return signer.signEnvelopes(signed::addAll);
+                            assertThat(signer.signEnvelopes(createEnvelopes(0, 500))
+                                            .thenAccept(signed::addAll))
+                                    .isNotDone();
+                            return signer.signEnvelopes(createEnvelopes(500, 501))
+                                    .thenAccept(signed::addAll);
                         },
                         eventLoop);
 
         assertThat(last).succeedsWithin(FakeCluster.TIMEOUT);
-        assertThat(signed.stream().map(envelope -> envelope.firstSequence))
+        assertThat(signed.stream().map(Envelope::getFirstSequence))
                 .isEqualTo(LongStream.range(0, 501).boxed().toList());
         VerifyingKey key = Ed25519Keys.decodeVerifyingKey(credentials.getKey().getPublicKey());
         assertThat(signed)
@@ -92,16 +96,14 @@ class EnvelopeSignerTest {
         }
     }
 
-    private void addEnvelopes(EnvelopeSigner signer, long firstSequence, long endSequence) {
-        for (long sequence = firstSequence; sequence < endSequence; sequence++) {
-            signer.addEnvelope(new PendingEnvelope(
-                    Envelope.createUnsigned(
-                            EntryKind.INSTRUCTION,
-                            true,
-                            credentials.getClientId(),
-                            sequence,
-                            List.of(FakeCluster.createPayload(sequence))),
-                    0));
-        }
+    private List<Envelope> createEnvelopes(long firstSequence, long endSequence) {
+        return LongStream.range(firstSequence, endSequence)
+                .mapToObj(sequence -> Envelope.createUnsigned(
+                        EntryKind.INSTRUCTION,
+                        true,
+                        credentials.getClientId(),
+                        sequence,
+                        List.of(FakeCluster.createPayload(sequence))))
+                .toList();
     }
 }

@@ -1,0 +1,103 @@
+package org.nauset.client.internal.routing;
+
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.BlockHeader;
+
+/** What a gateway's own receipts show about the cluster's speed, and the timeout that follows from it. */
+final class ClusterTiming {
+    /** A time before every event; subtracting it from a clock value does not overflow. */
+    static final long DISTANT_PAST = Long.MIN_VALUE / 4;
+
+    /** Above the usual latency and one TCP retransmission. */
+    private static final long MIN_TIMEOUT_MILLIS = 600;
+    /** An honest validator needs 6 to 9 blocks. A liar can raise a gateway's latency, but not the block interval. */
+    private static final int MAX_TIMEOUT_BLOCKS = 12;
+    /** The range of that bound. Fast blocks do not shorten the network path, and an idle cluster makes few blocks. */
+    private static final long MIN_BOUND_MILLIS = 1000;
+
+    private static final long MAX_BOUND_MILLIS = 2500;
+    /** A cluster that has made no block for this long was stalled, which is no single validator's fault. */
+    private static final long STALL_MILLIS = 2000;
+    /** The time constant of the moving averages. */
+    private static final double SMOOTHING_MILLIS = 1000;
+
+    private double latencyMillis = 600;
+    private double blockIntervalMillis = 100;
+    /** The mean of a block's timestamp minus the local send time of its envelopes; NaN before the first sample. */
+    private double clockOffsetMillis = Double.NaN;
+
+    private long latencySampleMillis = DISTANT_PAST;
+    private long receiptMillis = DISTANT_PAST;
+    private long stallEndMillis = DISTANT_PAST;
+    private @Nullable BlockHeader newestHeader;
+    private @Nullable BlockHeader intervalStartHeader;
+
+    long getTimeoutMillis() {
+        double boundMillis =
+                Math.max(MIN_BOUND_MILLIS, Math.min(MAX_BOUND_MILLIS, MAX_TIMEOUT_BLOCKS * blockIntervalMillis));
+        return (long) Math.max(MIN_TIMEOUT_MILLIS, Math.min(boundMillis, 1.5 * latencyMillis + 100));
+    }
+
+    long getLatencyMillis() {
+        return (long) latencyMillis;
+    }
+
+    /** When the last new receipt arrived. */
+    long getReceiptMillis() {
+        return receiptMillis;
+    }
+
+    /** When the first receipt after the last stall of the whole cluster arrived. */
+    long getStallEndMillis() {
+        return stallEndMillis;
+    }
+
+    /** @param waitedMillis the age of the oldest open envelope */
+    void recordBlock(BlockHeader header, long waitedMillis, long nowMillis) {
+        long blockCount = newestHeader == null ? 0 : header.height() - newestHeader.height();
+        if (waitedMillis > STALL_MILLIS
+                && nowMillis - receiptMillis > STALL_MILLIS + blockCount * blockIntervalMillis) {
+            stallEndMillis = nowMillis;
+        }
+        newestHeader = header;
+        receiptMillis = nowMillis;
+        if (intervalStartHeader == null) {
+            intervalStartHeader = header;
+        }
+        double spanMillis = (double) (header.timestampMillis() - intervalStartHeader.timestampMillis());
+        if (spanMillis >= SMOOTHING_MILLIS / 2) {
+            double sampleMillis = spanMillis / (header.height() - intervalStartHeader.height());
+            blockIntervalMillis += (Math.min(sampleMillis, 3 * blockIntervalMillis) - blockIntervalMillis) / 2;
+            intervalStartHeader = header;
+        }
+    }
+
+    /** @param isOnlyCopy false if the envelope was resent, so that sentMillis is itself an estimate */
+    void recordLatency(long sentMillis, boolean isOnlyCopy, BlockHeader header, long nowMillis) {
+        long sampleMillis = nowMillis - sentMillis;
+        if (nowMillis == latencySampleMillis || sentMillis < stallEndMillis) {
+            return;
+        }
+        double weight = Math.min(0.25, (nowMillis - latencySampleMillis) / SMOOTHING_MILLIS);
+        latencySampleMillis = nowMillis;
+        if (isOnlyCopy && sampleMillis < getTimeoutMillis()) {
+            double offsetMillis = (double) (header.timestampMillis() - sentMillis);
+            clockOffsetMillis = Double.isNaN(clockOffsetMillis)
+                    ? offsetMillis
+                    : clockOffsetMillis + weight * (offsetMillis - clockOffsetMillis);
+        }
+        latencyMillis += weight * (Math.min(sampleMillis, MAX_BOUND_MILLIS) - latencyMillis);
+    }
+
+    /** About when, on the local clock, an envelope had to be sent to reach this block; nowMillis if that is unknown. */
+    long estimateSendMillis(BlockHeader header, long nowMillis) {
+        return Double.isNaN(clockOffsetMillis)
+                ? nowMillis
+                : Math.min(nowMillis, header.timestampMillis() - (long) clockOffsetMillis);
+    }
+
+    /** True if a receipt from a recent block shows that the receipt streams withhold nothing older. */
+    boolean hasRecentBlock(long nowMillis) {
+        return newestHeader != null && nowMillis - estimateSendMillis(newestHeader, receiptMillis) < getTimeoutMillis();
+    }
+}

@@ -1,0 +1,48 @@
+package org.nauset.client.internal.routing;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.SubmitResponse;
+
+/** A gateway's connection to one validator. It reports only receipts that are verified and belong to the gateway. */
+public interface GatewayConnection {
+    /** Never called after {@link #close}. */
+    interface Listener {
+        /** The TLS handshake has finished. */
+        default void handleConnected() {}
+
+        /** @param status null if the validator is not current, or has not answered in time */
+        default void handleStatus(@Nullable GatewayStatus status) {}
+
+        default void handleResponse(SubmitResponse response) {}
+
+        /** Receipts below this ordinal are repeats, which the connection may omit instead of verifying them. */
+        default long getNextOrdinal() {
+            return 0;
+        }
+
+        /** The receipt stream has advanced to endOrdinal, exclusive, without a gap. All receipts are of one block. */
+        default void handleReceipts(List<Receipt> receipts, long endOrdinal) {}
+
+        /** The connection or one of its streams has ended, or the validator has sent invalid data. */
+        default void handleFailure(ClientException error) {}
+    }
+
+    void requestStatus();
+
+    void sendEnvelopes(List<Envelope> envelopes);
+
+    void startReceipts(long fromOrdinal);
+
+    void stopReceipts();
+
+    /** Calls exactly one of the handlers within a few seconds, unless the connection is closed first. */
+    void requestReceipt(long sequence, Consumer<Receipt> receiptHandler, Consumer<ClientException> errorHandler);
+
+    void close();
+}

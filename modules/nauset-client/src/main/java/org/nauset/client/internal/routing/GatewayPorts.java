@@ -1,0 +1,33 @@
+package org.nauset.client.internal.routing;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Genesis;
+
+/**
+ * Everything that a gateway uses besides its own state. A process implements it with an event loop and sockets, and a
+ * simulation with its event queue. Tasks and callbacks run one at a time, and never inside the call that caused them.
+ */
+public interface GatewayPorts {
+    Genesis getGenesis();
+
+    ClientIdentity getIdentity();
+
+    ValidatorDirectory getDirectory();
+
+    /** A monotonic clock. Thread-safe. */
+    long getMillis();
+
+    /** Thread-safe. */
+    void scheduleTask(long delayMillis, Runnable task);
+
+    RandomGenerator getRandom();
+
+    GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener);
+
+    /** Results complete in the order of the calls, either at once or in a task. */
+    CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes);
+}

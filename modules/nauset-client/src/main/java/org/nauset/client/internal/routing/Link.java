@@ -1,0 +1,203 @@
+package org.nauset.client.internal.routing;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.envelope.Envelope;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's connection to one validator, with the copies in flight on it.
+ *
+ * <pre>
+ * CONNECTING -> READY   the first status call has ended
+ * READY -> LATE         a copy has no receipt after the timeout
+ * LATE -> READY         no copy is late any more, and none was lost
+ * READY, LATE -> FAULTY a copy was lost, or the link has caused several delays in a row
+ * FAULTY -> READY       the validator has included a copy that was sent afterwards
+ * any -> CLOSED
+ * </pre>
+ */
+final class Link {
+    enum State {
+        CONNECTING,
+        READY,
+        LATE,
+        FAULTY,
+        CLOSED
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+    /** Longer than any path on Earth. It bounds the time that a validator gains by delaying its status. */
+    private static final long MAX_ROUND_TRIP_MILLIS = 400;
+
+    final int validatorIndex;
+    final SendWindow window;
+    final GatewayConnection connection;
+
+    /** The latest send time of a copy that the validator has included. */
+    long includedSentMillis = ClusterTiming.DISTANT_PAST;
+    /** When the receipt of the last included copy arrived, or would have if no stream had delayed it. */
+    long progressMillis = ClusterTiming.DISTANT_PAST;
+    /** The ordinal of an included copy that has not yet counted towards becoming primary, or -1. */
+    long proofOrdinal = -1;
+    /** The resends and slow refusals since the validator last included a copy that was not resent. */
+    int delayCount;
+    /** True from sending a trial envelope until the link holds no copy. */
+    boolean isOnTrial;
+
+    /** Negative for a preferred validator, which ranks before every measured round trip; otherwise 0. */
+    private final int preferenceRank;
+    /** In send order. Only the first is certain to be in flight still. */
+    private final Queue<EnvelopeCopy> copies = new ArrayDeque<>(2);
+
+    private State state = State.CONNECTING;
+    private long stateMillis;
+    private long lastSendMillis = ClusterTiming.DISTANT_PAST;
+    private long roundTripMillis = MAX_ROUND_TRIP_MILLIS;
+    private long statusRequestMillis;
+    private boolean isAwaitingStatus;
+    private int replacedCount;
+    private List<Envelope> request = new ArrayList<>();
+    private int requestBytes;
+
+    Link(
+            int validatorIndex,
+            int preferenceRank,
+            long windowBytes,
+            Function<Link, GatewayConnection> connector,
+            long nowMillis) {
+        this.validatorIndex = validatorIndex;
+        this.preferenceRank = preferenceRank;
+        window = new SendWindow(windowBytes);
+        stateMillis = nowMillis;
+        connection = connector.apply(this);
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** When the link entered its state. */
+    long getStateMillis() {
+        return stateMillis;
+    }
+
+    void transitionTo(State nextState, long nowMillis) {
+        LOGGER.debug("validatorIndex={}: {} -> {}", validatorIndex, state, nextState);
+        state = nextState;
+        stateMillis = nowMillis;
+        if (nextState != State.READY) {
+            proofOrdinal = -1;
+        }
+    }
+
+    boolean isReady() {
+        return state == State.READY;
+    }
+
+    boolean isSuspect() {
+        return state == State.LATE || state == State.FAULTY;
+    }
+
+    boolean isPreferred() {
+        return preferenceRank < 0;
+    }
+
+    /** Lower is nearer. */
+    long getRank() {
+        return isPreferred() ? preferenceRank : roundTripMillis;
+    }
+
+    long getRoundTripMillis() {
+        return roundTripMillis;
+    }
+
+    long getLastSendMillis() {
+        return lastSendMillis;
+    }
+
+    void requestStatus(long nowMillis) {
+        if (!isAwaitingStatus) {
+            isAwaitingStatus = true;
+            statusRequestMillis = nowMillis;
+            connection.requestStatus();
+        }
+    }
+
+    /** The first status call leaves only now. */
+    void recordHandshake(long nowMillis) {
+        statusRequestMillis = nowMillis;
+    }
+
+    /** A busy host only ever adds delay, so a sample raises the round trip by at most a quarter. */
+    void recordStatus(long nowMillis) {
+        isAwaitingStatus = false;
+        roundTripMillis =
+                Math.min(nowMillis - statusRequestMillis, Math.min(MAX_ROUND_TRIP_MILLIS, roundTripMillis * 5 / 4 + 1));
+    }
+
+    /** Adds the envelope to the request that {@link #flushRequest} sends. */
+    EnvelopeCopy addCopy(RoutedEnvelope envelope, long nowMillis) {
+        if (request.size() == ApiMessages.MAX_REQUEST_ENVELOPES
+                || requestBytes + envelope.getSizeBytes() > ApiMessages.TARGET_MESSAGE_BYTES) {
+            flushRequest();
+        }
+        request.add(envelope.envelope);
+        requestBytes += envelope.getSizeBytes();
+        window.addInFlight(envelope.getSizeBytes());
+        lastSendMillis = nowMillis;
+        EnvelopeCopy copy = new EnvelopeCopy(envelope, this, nowMillis);
+        copies.add(copy);
+        return copy;
+    }
+
+    void flushRequest() {
+        if (!request.isEmpty()) {
+            connection.sendEnvelopes(request);
+            request = new ArrayList<>();
+            requestBytes = 0;
+        }
+    }
+
+    /** Moves one of this link's copies to REPLACED or RELEASED. */
+    void advanceCopy(EnvelopeCopy copy, EnvelopeCopy.State nextState) {
+        if (copy.state == EnvelopeCopy.State.IN_FLIGHT) {
+            window.addInFlight(-copy.envelope.getSizeBytes());
+        } else if (copy.state == EnvelopeCopy.State.REPLACED) {
+            replacedCount--;
+        }
+        if (nextState == EnvelopeCopy.State.REPLACED && replacedCount++ == 0) {
+            delayCount++;
+        }
+        copy.state = nextState;
+        while (!copies.isEmpty() && copies.element().state != EnvelopeCopy.State.IN_FLIGHT) {
+            copies.remove();
+        }
+        isOnTrial = isOnTrial && !isIdle();
+    }
+
+    /** The oldest copy in flight. */
+    @Nullable
+    EnvelopeCopy findOldestCopy() {
+        return copies.peek();
+    }
+
+    boolean hasReplacedCopies() {
+        return replacedCount > 0;
+    }
+
+    boolean isIdle() {
+        return copies.isEmpty() && replacedCount == 0;
+    }
+
+    @Override
+    public String toString() {
+        return validatorIndex + ":" + state;
+    }
+}

@@ -1,0 +1,292 @@
+package org.nauset.client.internal.routing;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/**
+ * Opens and closes a gateway's links: home and uniformly random validators, which nearby liars cannot capture. All
+ * gateways react to the same events, so each opens links slowly unless it has nowhere to send.
+ */
+final class LinkPool {
+    /** With a third of the validators faulty, all six standbys of one gateway in 1,400 are. */
+    private static final int BASE_LINK_COUNT = 7;
+    /** A gateway keeps one more link for each multiple of this rate, and counts as busy from the first. */
+    private static final int ENVELOPES_PER_SECOND_PER_LINK = 100;
+    /** The mean interval between changes of the pool: 50 handshakes per second and validator from 9,000 gateways. */
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 3000;
+
+    private static final long BUSY_MAINTENANCE_INTERVAL_MILLIS = 300;
+    private static final int MAX_CONNECTING_COUNT = 4;
+    private static final long MIN_RECONNECT_MILLIS = 25;
+    private static final long MAX_RECONNECT_MILLIS = 800;
+    /** Ranges of exponential backoff. */
+    private static final long MIN_REPLACEMENT_MILLIS = 2000;
+
+    private static final long MAX_REPLACEMENT_MILLIS = 16_000;
+    private static final long MIN_PENALTY_MILLIS = 12_000;
+    private static final long MAX_PENALTY_MILLIS = 300_000;
+    private static final long SURPLUS_IDLE_MILLIS = 30_000;
+
+    /** How urgently the gateway needs another link. */
+    enum Demand {
+        NONE,
+        /** No validator has answered yet. */
+        FIRST_LINK,
+        /** Every window is full. */
+        CAPACITY,
+        /** An envelope is late, or no link accepts it. */
+        FAILOVER,
+        /** The present links have all been tried. */
+        REPLACEMENT
+    }
+
+    private record Penalty(int faultCount, long endMillis) {}
+
+    private final GatewayPorts ports;
+    private final Function<Link, GatewayConnection.Listener> listenerFactory;
+    private final Consumer<Link> closeHandler;
+    private final long windowBytes;
+    private final List<Integer> preferred;
+    private final int homeIndex;
+    /** Nearest first. */
+    private final List<Link> links = new ArrayList<>();
+    /** The preferred validators, then the others in random order. Cycling through it reaches an honest one. */
+    private final int[] validatorOrder;
+
+    private final Map<Integer, Penalty> penalties = new HashMap<>();
+    private int orderIndex;
+    private int connectFailureCount;
+    private int homeFailureCount;
+    private int replacementCount;
+    private int measurementIndex;
+    private long nextConnectMillis = ClusterTiming.DISTANT_PAST;
+    private long nextReplacementMillis = ClusterTiming.DISTANT_PAST;
+    /** Long.MAX_VALUE while there is a link to home. */
+    private long nextHomeMillis = ClusterTiming.DISTANT_PAST;
+
+    private long nextMaintenanceMillis;
+
+    LinkPool(
+            GatewayPorts ports,
+            long windowBytes,
+            Function<Link, GatewayConnection.Listener> listenerFactory,
+            Consumer<Link> closeHandler) {
+        this.ports = ports;
+        this.windowBytes = windowBytes;
+        this.listenerFactory = listenerFactory;
+        this.closeHandler = closeHandler;
+        int memberIndex = ports.getIdentity().memberIndex();
+        preferred = ports.getDirectory().listPreferred(memberIndex);
+        homeIndex = preferred.get(0);
+        validatorOrder = Ints.toArray(ports.getDirectory()
+                .listValidators(memberIndex, new Random(ports.getRandom().nextLong())));
+        nextMaintenanceMillis = ports.getMillis() + drawInterval(MAINTENANCE_INTERVAL_MILLIS);
+    }
+
+    /** Nearest first. The caller must not modify the list. */
+    List<Link> getLinks() {
+        return links;
+    }
+
+    @Nullable
+    Link findNearest(Predicate<Link> filter) {
+        for (Link link : links) {
+            if (filter.test(link)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    /** The handshakes that are younger than timeoutMillis. */
+    int countConnecting(long timeoutMillis, long nowMillis) {
+        return countLinks(
+                link -> link.getState() == Link.State.CONNECTING && nowMillis - link.getStateMillis() < timeoutMillis);
+    }
+
+    void recordStatus(Link link, long nowMillis) {
+        link.recordStatus(nowMillis);
+        links.sort(Comparator.comparingLong(Link::getRank));
+        if (link.getState() == Link.State.CONNECTING) {
+            link.transitionTo(Link.State.READY, nowMillis);
+        }
+    }
+
+    /** Only an inclusion ends the backoff, because a validator may accept connections and then end them. */
+    void recordInclusion(Link link) {
+        connectFailureCount = 0;
+        if (link.validatorIndex == homeIndex) {
+            homeFailureCount = 0;
+        }
+    }
+
+    /** The penalty doubles with each fault, and is forgotten after a long time without one. */
+    void addPenalty(Link link, long nowMillis) {
+        if (hasPenalty(link, nowMillis)) {
+            return;
+        }
+        Penalty previous = penalties.get(link.validatorIndex);
+        int faultCount =
+                previous == null || nowMillis - previous.endMillis() > MAX_PENALTY_MILLIS ? 0 : previous.faultCount();
+        long durationMillis = Backoff.drawDelay(MIN_PENALTY_MILLIS, faultCount, MAX_PENALTY_MILLIS, ports.getRandom());
+        penalties.put(link.validatorIndex, new Penalty(faultCount + 1, nowMillis + durationMillis));
+    }
+
+    boolean hasFailed(Link link) {
+        return penalties.containsKey(link.validatorIndex);
+    }
+
+    boolean hasPenalty(Link link, long nowMillis) {
+        Penalty penalty = penalties.get(link.validatorIndex);
+        return penalty != null && nowMillis < penalty.endMillis();
+    }
+
+    void closeFailedLink(Link link, ErrorCode code, long nowMillis) {
+        if (link.getState() != Link.State.CONNECTING) {
+            addPenalty(link, nowMillis);
+        }
+        // An error such as NOT_ENROLLED is conclusive only from many validators, so the next one is asked soon.
+        int attemptIndex = code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED ? connectFailureCount++ : 0;
+        nextConnectMillis = nowMillis
+                + Backoff.drawDelay(MIN_RECONNECT_MILLIS, attemptIndex, MAX_RECONNECT_MILLIS, ports.getRandom());
+        nextMaintenanceMillis = Math.max(nextMaintenanceMillis, nowMillis + drawInterval(MAINTENANCE_INTERVAL_MILLIS));
+        if (link.validatorIndex == homeIndex) {
+            nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);
+        }
+        closeLink(link, nowMillis);
+    }
+
+    /** Returns when to call it again. */
+    long maintainLinks(Demand demand, long envelopesPerSecond, long timeoutMillis, long nowMillis) {
+        // Any 2f + 1 validators include f + 1 honest ones.
+        long targetCount = Math.min(
+                2L * ports.getGenesis().getFaultBound() + 1,
+                BASE_LINK_COUNT + envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK);
+        if (nowMillis >= nextHomeMillis) {
+            openLink(homeIndex, nowMillis);
+        }
+        if (demand == Demand.NONE) {
+            replacementCount = 0;
+        } else if (nowMillis >= nextConnectMillis) {
+            meetDemand(demand, targetCount, timeoutMillis, nowMillis);
+        }
+        boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
+        long intervalMillis = isBusy ? BUSY_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS;
+        if (nowMillis >= nextMaintenanceMillis || nextMaintenanceMillis - nowMillis > 2 * intervalMillis) {
+            nextMaintenanceMillis = nowMillis + drawInterval(intervalMillis);
+            changeOneLink(targetCount, isBusy, nowMillis);
+        }
+        long dueMillis = Math.min(nextHomeMillis, links.size() == targetCount ? Long.MAX_VALUE : nextMaintenanceMillis);
+        return demand == Demand.NONE
+                ? dueMillis
+                : Math.min(
+                        dueMillis, nextConnectMillis > nowMillis ? nextConnectMillis : nowMillis + timeoutMillis / 2);
+    }
+
+    void closeLinks(long nowMillis) {
+        List.copyOf(links).forEach(link -> closeLink(link, nowMillis));
+    }
+
+    private void meetDemand(Demand demand, long targetCount, long timeoutMillis, long nowMillis) {
+        int missingCount = demand == Demand.CAPACITY
+                ? MAX_CONNECTING_COUNT
+                : 2 - countLinks(link -> link.isReady() && !link.window.isRefusing());
+        int connectingCount = countConnecting(timeoutMillis, nowMillis);
+        missingCount = demand == Demand.FIRST_LINK && connectingCount > 0 ? 0 : missingCount - connectingCount;
+        if (missingCount > 0 && links.size() < targetCount) {
+            for (; missingCount > 0 && links.size() < targetCount; missingCount--) {
+                openNextLink(nowMillis);
+            }
+        } else if (demand == Demand.REPLACEMENT && nowMillis >= nextReplacementMillis) {
+            nextReplacementMillis = nowMillis + drawReplacementDelay(replacementCount++ / 2);
+            openNextLink(nowMillis);
+            if (links.size() > targetCount) {
+                links.stream()
+                        .filter(link -> link.validatorIndex != homeIndex && link.getState() != Link.State.CONNECTING)
+                        .min(Comparator.comparing(Link::isReady).thenComparingLong(Link::getStateMillis))
+                        .ifPresent(link -> closeLink(link, nowMillis));
+            }
+        }
+    }
+
+    private void changeOneLink(long targetCount, boolean isBusy, long nowMillis) {
+        if (links.size() < targetCount) {
+            openNextLink(nowMillis);
+            return;
+        }
+        for (Link link : Lists.reverse(links)) {
+            boolean isSurplus = links.size() > targetCount
+                    && nowMillis - Math.max(link.getLastSendMillis(), link.getStateMillis()) > SURPLUS_IDLE_MILLIS;
+            boolean isUseless =
+                    link.getState() == Link.State.FAULTY && !link.isPreferred() && !hasPenalty(link, nowMillis);
+            if ((isSurplus || isUseless) && link.isIdle() && link.validatorIndex != homeIndex) {
+                closeLink(link, nowMillis);
+                return;
+            }
+        }
+        if (isBusy) {
+            // The start of a process distorts its first measurements, and a busy gateway overflows by round trip.
+            measurementIndex = (measurementIndex + 1) % links.size();
+            links.get(measurementIndex).requestStatus(nowMillis);
+        }
+    }
+
+    private void openNextLink(long nowMillis) {
+        for (int count = 0; count < validatorOrder.length; count++) {
+            int validatorIndex = validatorOrder[orderIndex];
+            orderIndex = (orderIndex + 1) % validatorOrder.length;
+            if (validatorIndex != homeIndex && findNearest(link -> link.validatorIndex == validatorIndex) == null) {
+                openLink(validatorIndex, nowMillis);
+                return;
+            }
+        }
+    }
+
+    private void openLink(int validatorIndex, long nowMillis) {
+
+        int preferenceRank =
+                preferred.contains(validatorIndex) ? preferred.indexOf(validatorIndex) - preferred.size() : 0;
+        Link link = new Link(
+                validatorIndex,
+                preferenceRank,
+                windowBytes,
+                created -> ports.openConnection(validatorIndex, listenerFactory.apply(created)),
+                nowMillis);
+        // The call authenticates the connection and measures the round trip.
+        link.requestStatus(nowMillis);
+        links.add(link);
+        if (validatorIndex == homeIndex) {
+            nextHomeMillis = Long.MAX_VALUE;
+        }
+    }
+
+    private void closeLink(Link link, long nowMillis) {
+        links.remove(link);
+        link.transitionTo(Link.State.CLOSED, nowMillis);
+        link.connection.close();
+        closeHandler.accept(link);
+    }
+
+    private int countLinks(Predicate<Link> filter) {
+        return (int) links.stream().filter(filter).count();
+    }
+
+    private long drawReplacementDelay(int attemptIndex) {
+        return Backoff.drawDelay(MIN_REPLACEMENT_MILLIS, attemptIndex, MAX_REPLACEMENT_MILLIS, ports.getRandom());
+    }
+
+    private long drawInterval(long meanMillis) {
+        return ports.getRandom().nextLong(meanMillis / 3, meanMillis * 5 / 3);
+    }
+}

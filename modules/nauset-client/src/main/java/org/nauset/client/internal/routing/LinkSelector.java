@@ -1,0 +1,214 @@
+package org.nauset.client.internal.routing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the link for each envelope. The gateway is <em>settled</em> while it has a primary link, and
+ * <em>searching</em> from the loss of that link until another has proved itself by including an envelope.
+ */
+final class LinkSelector {
+    /** Consecutive envelopes stay on one link for this long, about half a round, so that the validator merges them. */
+    private static final long RUN_MILLIS = 25;
+    /** While searching, a burst is divided among the candidates in runs of this many envelopes. */
+    private static final int MAX_SEARCH_RUN_LENGTH = 128;
+
+    private static final int CANDIDATE_COUNT = 3;
+    private static final long TRIAL_INTERVAL_MILLIS = 4000;
+    /** A smaller gain in round trip does not justify the risk of an unknown validator. */
+    private static final long MIN_TRIAL_GAIN_MILLIS = 20;
+
+    private final LinkPool pool;
+    private final ClusterTiming timing;
+    private final RandomGenerator random;
+    private final boolean isOrdered;
+    /** While searching, the links that take turns; the first is next. */
+    private final List<Link> candidates = new ArrayList<>();
+
+    private @Nullable Link primary;
+    private @Nullable Link runLink;
+    private @Nullable Link secondLink;
+    private Link.State runLinkState = Link.State.READY;
+    private long runEndMillis;
+    private int runLength;
+    private boolean isNextCandidateDistant;
+    /** A link nearer than the primary whose status has been requested. */
+    private @Nullable Link trialLink;
+
+    private boolean isTrialReady;
+    private long nextTrialMillis = ClusterTiming.DISTANT_PAST;
+    /** After a rejection an ordered gateway waits for the results of all its copies, since later ones get skipped. */
+    private boolean isDraining;
+
+    private long failoverCount;
+
+    LinkSelector(LinkPool pool, ClusterTiming timing, RandomGenerator random, boolean isOrdered) {
+        this.pool = pool;
+        this.timing = timing;
+        this.random = random;
+        this.isOrdered = isOrdered;
+    }
+
+    /** Null while searching. */
+    @Nullable
+    Link findPrimary() {
+        return primary;
+    }
+
+    long getFailoverCount() {
+        return failoverCount;
+    }
+
+    /** Makes link the primary unless the present one is at least as near. */
+    void offerPrimary(Link link) {
+        if (primary == null || link.getRank() < primary.getRank()) {
+            primary = link;
+            candidates.clear();
+            isNextCandidateDistant = false;
+            cancelTrial();
+        }
+    }
+
+    /** Starts a search if link is the primary. */
+    void leaveLink(Link link) {
+        if (link.equals(primary)) {
+            primary = null;
+            failoverCount++;
+        }
+        if (primary == null || link.equals(trialLink)) {
+            cancelTrial();
+        }
+    }
+
+    void recordRejection() {
+        isDraining = isOrdered;
+    }
+
+    /** The validator has answered and claims to be current. */
+    void recordStatus(Link link) {
+        isTrialReady = isTrialReady || link.equals(trialLink);
+    }
+
+    /**
+     * Returns null if the next envelope has to wait.
+     *
+     * @param isStalled true if envelopes have waited for a timeout without any receipt
+     */
+    @Nullable
+    Link selectLink(RoutedEnvelope envelope, boolean isStalled, long nowMillis) {
+        if (runLink != null && isOrdered && runLink.findOldestCopy() != null) {
+            prepareTrial(nowMillis);
+            return !isDraining && !isTrialReady && runLink.window.hasRoom(nowMillis) ? runLink : null;
+        }
+        isDraining = false;
+        if (runLink != null
+                && nowMillis < runEndMillis
+                && runLink.getState() == runLinkState
+                && runLink.window.hasRoom(nowMillis)
+                && (primary != null || ++runLength < MAX_SEARCH_RUN_LENGTH)) {
+            return runLink;
+        }
+        runLength = 0;
+        secondLink = null;
+        if (trialLink != null && isTrialReady && (isOrdered || envelope.copies.isEmpty())) {
+            runLink = trialLink;
+            runLink.isOnTrial = true;
+            runEndMillis = nowMillis;
+            cancelTrial();
+            return runLink;
+        }
+        prepareTrial(nowMillis);
+        runEndMillis = nowMillis + RUN_MILLIS;
+        runLink = selectReadyLink(null, nowMillis);
+        if (runLink == null && isStalled && pool.countConnecting(timing.getTimeoutMillis(), nowMillis) == 0) {
+            runLink = selectSuspect(envelope, nowMillis);
+        }
+        if (runLink != null) {
+            runLinkState = runLink.getState();
+        }
+        return runLink;
+    }
+
+    /** While searching, a link besides the one just selected, for the second copy of a probe. */
+    @Nullable
+    Link selectSecondLink(long nowMillis) {
+        if (secondLink == null || !secondLink.isReady() || !secondLink.window.hasRoom(nowMillis)) {
+            secondLink = primary == null ? selectReadyLink(runLink, nowMillis) : null;
+        }
+        return secondLink;
+    }
+
+    /** The primary or the next candidate, or else the nearest link with room. */
+    private @Nullable Link selectReadyLink(@Nullable Link excluded, long nowMillis) {
+        Predicate<Link> isEligible = link ->
+                link.isReady() && !link.isOnTrial && !link.equals(excluded) && link.window.hasRoomForRun(nowMillis);
+        if (primary != null) {
+            return isEligible.test(primary) ? primary : pool.findNearest(isEligible);
+        }
+        candidates.removeIf(link -> !link.isReady() || link.window.isRefusing());
+        Link candidate = candidates.size() < CANDIDATE_COUNT ? drawCandidate(isEligible) : null;
+        if (candidate == null) {
+            candidate = candidates.stream().filter(isEligible).findFirst().orElse(null);
+        }
+        if (candidate == null) {
+            return pool.findNearest(isEligible);
+        }
+        candidates.remove(candidate);
+        candidates.add(candidate);
+        return candidate;
+    }
+
+    /** Validators near each other tend to fail together, so every second candidate is from the more distant half. */
+    private @Nullable Link drawCandidate(Predicate<Link> isEligible) {
+        List<Link> unused = pool.getLinks().stream()
+                .filter(link -> isEligible.test(link) && !candidates.contains(link))
+                .toList();
+        if (unused.isEmpty()) {
+            return null;
+        }
+        int index = isNextCandidateDistant ? random.nextInt(unused.size() / 2, unused.size()) : 0;
+        isNextCandidateDistant = !isNextCandidateDistant;
+        return unused.get(index);
+    }
+
+    /** When every link is suspect the cluster has probably paused, so new envelopes stay near. Resent ones rotate. */
+    private @Nullable Link selectSuspect(RoutedEnvelope envelope, long nowMillis) {
+        return pool.getLinks().stream()
+                .filter(link -> link.isSuspect() && link.window.hasRoomForRun(nowMillis))
+                .min(
+                        envelope.copies.isEmpty()
+                                ? Comparator.comparing(Link::getState)
+                                : Comparator.comparingLong(Link::getLastSendMillis))
+                .orElse(null);
+    }
+
+    /** A status call comes first, so that a frozen or lagging validator delays no envelope. */
+    private void prepareTrial(long nowMillis) {
+        if (primary == null || isTrialReady || nowMillis < nextTrialMillis) {
+            return;
+        }
+        nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
+        long primaryRank = primary.getRank();
+        Link unanswered = trialLink;
+        if (unanswered != null) {
+            pool.addPenalty(unanswered, nowMillis);
+        }
+        trialLink =
+                pool.findNearest(link -> link.getRank() + (link.isPreferred() ? 0 : MIN_TRIAL_GAIN_MILLIS) < primaryRank
+                        && link.getState() != Link.State.CONNECTING
+                        && link.isIdle()
+                        && !pool.hasPenalty(link, nowMillis));
+        if (trialLink != null) {
+            trialLink.requestStatus(nowMillis);
+        }
+    }
+
+    private void cancelTrial() {
+        trialLink = null;
+        isTrialReady = false;
+    }
+}

@@ -1,0 +1,213 @@
+package org.nauset.client.internal.routing;
+
+import java.util.Objects;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Receipt;
+
+/**
+ * Decides which links are late or faulty, and which envelopes to resend. A timeout alone does not tell a faulty
+ * validator from a slow cluster, in which duplicates would slow it further. So an envelope is resent on evidence that
+ * others have overtaken it, and otherwise only within a budget. See journal/gateway-routing.md.
+ */
+final class LossDetector {
+    /** A probe needs neither evidence nor budget. A gateway with no more envelopes than this probes over two links. */
+    private static final int PROBE_ENVELOPE_COUNT = 8;
+    /** Each final envelope adds this much to the budget, which bounds the duplicates in a slow cluster. */
+    private static final double BUDGET_PER_ENVELOPE = 0.1;
+
+    private static final int MAX_DELAY_COUNT = 3;
+
+    private final LinkPool pool;
+    private final LinkSelector selector;
+    private final OpenEnvelopes envelopes;
+    private final ClusterTiming timing;
+    private final boolean isOrdered;
+    /** The latest send time of any copy that was included. */
+    private long includedSentMillis = ClusterTiming.DISTANT_PAST;
+
+    private long nextProbeMillis = ClusterTiming.DISTANT_PAST;
+    /** Since a resent envelope last became final. */
+    private int probeCount;
+
+    private double resendBudget;
+
+    LossDetector(
+            LinkPool pool, LinkSelector selector, OpenEnvelopes envelopes, ClusterTiming timing, boolean isOrdered) {
+        this.pool = pool;
+        this.selector = selector;
+        this.envelopes = envelopes;
+        this.timing = timing;
+        this.isOrdered = isOrdered;
+    }
+
+    /** When {@link #checkLink} may have work to do without a further input. */
+    long computeNextCheckMillis(Link link, long nowMillis) {
+        long deadlineMillis = computeDeadlineMillis(link);
+        if (deadlineMillis > nowMillis) {
+            return deadlineMillis;
+        }
+        long progressEndMillis = link.progressMillis + timing.getTimeoutMillis() / 3;
+        return progressEndMillis > nowMillis ? progressEndMillis : nextProbeMillis;
+    }
+
+    /** When the link's oldest copy becomes late, or Long.MAX_VALUE if it has none in flight. */
+    private long computeDeadlineMillis(Link link) {
+        EnvelopeCopy oldest = link.findOldestCopy();
+        if (oldest == null) {
+            return Long.MAX_VALUE;
+        }
+        // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.
+        long timeoutMillis = timing.getTimeoutMillis() / (link.isOnTrial && !isOrdered ? 2 : 1);
+        return Math.max(oldest.sentMillis, timing.getStallEndMillis()) + timeoutMillis + link.getRoundTripMillis();
+    }
+
+    /** Updates the link's state, and queues the envelopes to resend. */
+    void checkLink(Link link, long nowMillis) {
+        if (nowMillis < computeDeadlineMillis(link)) {
+            if (link.isSuspect() && !link.hasReplacedCopies()) {
+                reviewSuspect(link, nowMillis);
+            }
+            return;
+        }
+        markLate(link, nowMillis);
+        while (nowMillis >= computeDeadlineMillis(link)) {
+            EnvelopeCopy copy = Objects.requireNonNull(link.findOldestCopy());
+            if (isQueuedAtValidator(copy, nowMillis)) {
+                return;
+            }
+            if (isOrdered || !(hasEvidenceOfLoss(copy) || trySpendBudget())) {
+                sendProbeIfDue(link, nowMillis);
+                return;
+            }
+            replaceCopy(copy, nowMillis);
+        }
+    }
+
+    /** Refusing slowly delays an envelope as much as dropping it does. */
+    void recordRejection(EnvelopeCopy copy, long nowMillis) {
+        if (nowMillis - copy.sentMillis > timing.getTimeoutMillis() / 2 && ++copy.link.delayCount >= MAX_DELAY_COUNT) {
+            markFaulty(copy.link, nowMillis);
+        }
+    }
+
+    /** Credits the link that included a final envelope, and blames those that had it earlier. */
+    void judgeCopies(RoutedEnvelope envelope, Receipt receipt, long envelopesPerSecond, long nowMillis) {
+        BlockHeader header = receipt.checkpoint().header();
+        long blockMillis = timing.estimateSendMillis(header, nowMillis);
+        long sentMillis = findIncludedSentMillis(envelope, blockMillis);
+        for (EnvelopeCopy copy : envelope.copies) {
+            Link link = copy.link;
+            if (copy.sentMillis == sentMillis) {
+                link.includedSentMillis = Math.max(link.includedSentMillis, sentMillis);
+                link.progressMillis = Math.min(nowMillis, blockMillis + timing.getLatencyMillis());
+                link.proofOrdinal = link.proofOrdinal < 0 ? receipt.leaf().ordinal() : link.proofOrdinal;
+                if (copy.state == EnvelopeCopy.State.IN_FLIGHT || link.isOnTrial) {
+                    link.delayCount = 0;
+                }
+                link.window.recordInclusion(envelope.getSizeBytes(), sentMillis);
+                pool.recordInclusion(link);
+            } else if (copy.sentMillis < sentMillis) {
+                markFaulty(link, nowMillis);
+            }
+            if (copy.state == EnvelopeCopy.State.REPLACED) {
+                probeCount = 0;
+                nextProbeMillis = nowMillis;
+            }
+        }
+        includedSentMillis = Math.max(includedSentMillis, sentMillis);
+        timing.recordLatency(sentMillis, envelope.copies.size() == 1, header, nowMillis);
+        double maxBudget = PROBE_ENVELOPE_COUNT + envelopesPerSecond * timing.getTimeoutMillis() / 1000.0;
+        resendBudget = Math.min(maxBudget, resendBudget + BUDGET_PER_ENVELOPE);
+    }
+
+    /** The last copy that was sent in time for the block. After a stall that says nothing, and the first one counts. */
+    private long findIncludedSentMillis(RoutedEnvelope envelope, long blockMillis) {
+        long sentMillis = envelope.copies.get(0).sentMillis;
+        for (EnvelopeCopy copy : envelope.copies) {
+            if (copy.sentMillis > timing.getStallEndMillis()
+                    && copy.sentMillis <= blockMillis + timing.getTimeoutMillis() / 4) {
+                sentMillis = copy.sentMillis;
+            }
+        }
+        return sentMillis;
+    }
+
+    private void reviewSuspect(Link link, long nowMillis) {
+        if (link.getState() == Link.State.LATE && link.delayCount >= MAX_DELAY_COUNT) {
+            markFaulty(link, nowMillis);
+        } else if (link.getState() == Link.State.LATE || link.includedSentMillis > link.getStateMillis()) {
+            link.transitionTo(Link.State.READY, nowMillis);
+        }
+    }
+
+    private void markLate(Link link, long nowMillis) {
+        if (link.isReady()) {
+            link.transitionTo(Link.State.LATE, nowMillis);
+            selector.leaveLink(link);
+            Link primary = selector.findPrimary();
+            if (primary != null && !link.isOnTrial && !timing.hasRecentBlock(nowMillis)) {
+                // The primary may be withholding the receipt.
+                selector.leaveLink(primary);
+            }
+        }
+    }
+
+    private void markFaulty(Link link, long nowMillis) {
+        if (link.getState() == Link.State.CLOSED) {
+            return;
+        }
+        if (link.getState() != Link.State.FAULTY) {
+            link.transitionTo(Link.State.FAULTY, nowMillis);
+            selector.leaveLink(link);
+        }
+        pool.addPenalty(link, nowMillis);
+    }
+
+    /** A validator that is still including the gateway's earlier envelopes, in order, gets a second timeout. */
+    private boolean isQueuedAtValidator(EnvelopeCopy copy, long nowMillis) {
+        long timeoutMillis = timing.getTimeoutMillis();
+        return copy.link.includedSentMillis <= copy.sentMillis
+                && nowMillis - copy.link.progressMillis < timeoutMillis / 3
+                && nowMillis - copy.sentMillis < 2 * timeoutMillis;
+    }
+
+    private boolean hasEvidenceOfLoss(EnvelopeCopy copy) {
+        return copy.link.isOnTrial || includedSentMillis - copy.sentMillis >= timing.getTimeoutMillis() / 2;
+    }
+
+    private boolean trySpendBudget() {
+        if (resendBudget < 1) {
+            return false;
+        }
+        resendBudget--;
+        return true;
+    }
+
+    /** An ordered gateway moves all of its envelopes, because none can be final before the late one. */
+    private void sendProbeIfDue(Link lateLink, long nowMillis) {
+        if (nowMillis < nextProbeMillis) {
+            return;
+        }
+        // The intervals are 1, 1, 2, 2 and then 4 timeouts.
+        nextProbeMillis = nowMillis + (timing.getTimeoutMillis() << Math.min(2, probeCount++ / 2));
+        for (int count = 0; isOrdered || count < PROBE_ENVELOPE_COUNT; count++) {
+            EnvelopeCopy copy = lateLink.findOldestCopy();
+            if (copy == null) {
+                return;
+            }
+            replaceCopy(copy, nowMillis);
+        }
+    }
+
+    /** The two copies of a probe were sent together, and are replaced together. */
+    private void replaceCopy(EnvelopeCopy lateCopy, long nowMillis) {
+        RoutedEnvelope envelope = lateCopy.envelope;
+        for (EnvelopeCopy copy : envelope.copies) {
+            if (copy.state == EnvelopeCopy.State.IN_FLIGHT) {
+                markLate(copy.link, nowMillis);
+                envelopes.replaceCopy(copy);
+            }
+        }
+        envelope.needsTwoCopies = !isOrdered && envelopes.getCount() <= PROBE_ENVELOPE_COUNT;
+    }
+}

@@ -1,0 +1,109 @@
+package org.nauset.client.internal.routing;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.EnvelopeResult;
+
+/** The envelopes without a receipt. Each is either in flight on some link, or queued here. */
+final class OpenEnvelopes {
+    /** Above this many copies of one envelope, those on closed links are forgotten. */
+    private static final int MAX_REMEMBERED_COPIES = 8;
+
+    /** By key, oldest first. Bounded by the gateway's in-flight limit. */
+    private final Map<Long, RoutedEnvelope> envelopes = new LinkedHashMap<>();
+    /** Lowest sequence number first, which closes gaps. May hold finished envelopes. */
+    private final Queue<RoutedEnvelope> queue = new PriorityQueue<>(Comparator.comparingLong(envelope -> envelope.key));
+
+    private long resentCount;
+
+    /** Ignores an envelope whose first sequence number already starts an open one, which makes it a repeat. */
+    void addEnvelope(Envelope envelope, long nowMillis) {
+        RoutedEnvelope routed = new RoutedEnvelope(envelope, nowMillis);
+        if (envelopes.putIfAbsent(routed.key, routed) == null) {
+            queue.add(routed);
+        }
+    }
+
+    /** Returns null if the envelope is not open. The caller releases the copies. */
+    @Nullable
+    RoutedEnvelope removeEnvelope(Envelope envelope) {
+        RoutedEnvelope routed = envelopes.get(RoutedEnvelope.computeKey(envelope));
+        if (routed == null || !routed.envelope.equals(envelope)) {
+            return null;
+        }
+        envelopes.remove(routed.key);
+        routed.isFinished = true;
+        return routed;
+    }
+
+    int getCount() {
+        return envelopes.size();
+    }
+
+    long getResentCount() {
+        return resentCount;
+    }
+
+    /** 0 if no envelope is open. */
+    long getOldestAgeMillis(long nowMillis) {
+        return envelopes.isEmpty()
+                ? 0
+                : nowMillis - envelopes.values().iterator().next().createdMillis;
+    }
+
+    @Nullable
+    RoutedEnvelope peekQueued() {
+        while (!queue.isEmpty() && queue.element().isFinished) {
+            queue.remove();
+        }
+        return queue.peek();
+    }
+
+    void removeQueued() {
+        queue.remove();
+    }
+
+    void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
+        EnvelopeCopy previous = envelope.findCopy(link);
+        if (previous != null) {
+            link.advanceCopy(previous, EnvelopeCopy.State.RELEASED);
+            envelope.copies.remove(previous);
+        }
+        if (envelope.copies.size() > MAX_REMEMBERED_COPIES) {
+            envelope.copies.removeIf(copy -> copy.link.getState() == Link.State.CLOSED);
+        }
+        envelope.copies.add(link.addCopy(envelope, nowMillis));
+        resentCount += envelope.wasSent ? 1 : 0;
+        envelope.wasSent = true;
+    }
+
+    /** Stops waiting for a copy in flight, and queues its envelope unless another copy is in flight. */
+    void replaceCopy(EnvelopeCopy copy) {
+        endFlight(copy, EnvelopeCopy.State.REPLACED);
+    }
+
+    /** Returns the copy that result rejects, or null unless it was in flight on link. */
+    @Nullable
+    EnvelopeCopy rejectCopy(Link link, EnvelopeResult result) {
+        RoutedEnvelope envelope = envelopes.get(RoutedEnvelope.computeKey(result.getFirstSequence(), result.getKind()));
+        EnvelopeCopy copy = envelope == null ? null : envelope.findCopy(link);
+        if (copy == null || copy.state != EnvelopeCopy.State.IN_FLIGHT) {
+            return null;
+        }
+        copy.envelope.copies.remove(copy);
+        endFlight(copy, EnvelopeCopy.State.RELEASED);
+        return copy;
+    }
+
+    private void endFlight(EnvelopeCopy copy, EnvelopeCopy.State nextState) {
+        copy.link.advanceCopy(copy, nextState);
+        if (!copy.envelope.isInFlight()) {
+            queue.add(copy.envelope);
+        }
+    }
+}

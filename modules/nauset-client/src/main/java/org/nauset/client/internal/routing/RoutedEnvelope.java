@@ -1,0 +1,55 @@
+package org.nauset.client.internal.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+
+/** A signed envelope that the router sends until it is final or withdrawn. */
+final class RoutedEnvelope {
+    final Envelope envelope;
+    final long key;
+    final long createdMillis;
+    /** The copies that a validator may still include, oldest first. */
+    final List<EnvelopeCopy> copies = new ArrayList<>(1);
+
+    /** If true, the next transmission goes over two links. */
+    boolean needsTwoCopies;
+
+    boolean wasSent;
+    boolean isFinished;
+
+    RoutedEnvelope(Envelope envelope, long nowMillis) {
+        this.envelope = envelope;
+        key = computeKey(envelope);
+        createdMillis = nowMillis;
+    }
+
+    static long computeKey(Envelope envelope) {
+        return computeKey(envelope.getFirstSequence(), envelope.getKind().getCode());
+    }
+
+    /** An instruction and its cancellation can be open together. Sequence numbers are below 2^62. */
+    static long computeKey(long firstSequence, int kindCode) {
+        return firstSequence * 2 + (kindCode == EntryKind.CANCELLATION.getCode() ? 1 : 0);
+    }
+
+    int getSizeBytes() {
+        return envelope.getEncoded().getLength();
+    }
+
+    boolean isInFlight() {
+        return copies.stream().anyMatch(copy -> copy.state == EnvelopeCopy.State.IN_FLIGHT);
+    }
+
+    @Nullable
+    EnvelopeCopy findCopy(Link link) {
+        for (EnvelopeCopy copy : copies) {
+            if (copy.link.equals(link)) {
+                return copy;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,319 @@
+package org.nauset.client.internal.routing;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.EnvelopeResult;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.SubmitResponse;
+
+/**
+ * Gets a gateway's signed envelopes into blocks, and its receipts back, while up to f validators fail or lie. It is a
+ * deterministic state machine without threads or I/O. docs/failover.md states its rules.
+ */
+public final class Router {
+    /** The owner of the router. */
+    public interface Listener {
+        void handleConnected();
+
+        /** @param status an unverified hint, or null if the validator has given none */
+        void handleStatus(@Nullable GatewayStatus status);
+
+        /** Gets each receipt once, in ordinal order. */
+        void handleReceipt(Receipt receipt);
+
+        void handleLinkFailure(int validatorIndex, ClientException error);
+
+        /** An input from a validator has been processed, and the owner must call {@link Router#runStep}. */
+        void handleEvent();
+    }
+
+    /** Half of what a validator orders in one latency, which leaves room for its other gateways. */
+    private static final int WINDOW_UNIT_COUNT = 4;
+    /** An ordered gateway cannot overflow to a second link. */
+    private static final int ORDERED_WINDOW_UNIT_COUNT = 16;
+    /** Late envelopes are resent together at this interval, not one request each. */
+    private static final long MIN_STEP_INTERVAL_MILLIS = 25;
+    /** The timeouts without any receipt in which probes reach all links of a gateway that is not busy. */
+    private static final int SILENT_TIMEOUT_COUNT = 4;
+    /** An envelope of this age has been kept out by every link, even if they serve others. */
+    private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
+
+    private final GatewayPorts ports;
+    private final Listener listener;
+    private final boolean isOrdered;
+    private final ClusterTiming timing = new ClusterTiming();
+    private final OpenEnvelopes envelopes = new OpenEnvelopes();
+    private final SlidingCounter envelopesPerSecond = new SlidingCounter(4, 250);
+    private final LinkPool pool;
+    private final LinkSelector selector;
+    private final LossDetector lossDetector;
+    private final ReceiptSources sources;
+    private boolean hasHadReadyLink;
+    /** Both are cleared by a receipt. */
+    private @Nullable ClientException lastRejection;
+
+    private @Nullable ClientException lastFailure;
+
+    public Router(GatewayPorts ports, boolean isOrdered, long nextOrdinal, Listener listener) {
+        this.ports = ports;
+        this.listener = listener;
+        this.isOrdered = isOrdered;
+        long unitBytes = ports.getGenesis().parameters().maxUnitBytes();
+        sources = new ReceiptSources(timing, nextOrdinal);
+        pool = new LinkPool(
+                ports,
+                unitBytes * (isOrdered ? ORDERED_WINDOW_UNIT_COUNT : WINDOW_UNIT_COUNT),
+                LinkListener::new,
+                this::handleClosedLink);
+        selector = new LinkSelector(pool, timing, ports.getRandom(), isOrdered);
+        lossDetector = new LossDetector(pool, selector, envelopes, timing, isOrdered);
+    }
+
+    public void addEnvelope(Envelope signedEnvelope, long nowMillis) {
+        envelopes.addEnvelope(signedEnvelope, nowMillis);
+        envelopesPerSecond.addCount(1, nowMillis);
+    }
+
+    /** @param receipt the receipt that the listener is handling, if it completes the envelope; otherwise null */
+    public void removeEnvelope(Envelope envelope, @Nullable Receipt receipt) {
+        RoutedEnvelope routed = envelopes.removeEnvelope(envelope);
+        if (routed == null) {
+            return;
+        }
+        if (receipt != null && !routed.copies.isEmpty()) {
+            long nowMillis = timing.getReceiptMillis();
+            lossDetector.judgeCopies(routed, receipt, envelopesPerSecond.getSum(nowMillis), nowMillis);
+        }
+        routed.copies.forEach(copy -> copy.link.advanceCopy(copy, EnvelopeCopy.State.RELEASED));
+    }
+
+    /** Does everything that is due. Returns the time of the next step, or Long.MAX_VALUE if only an input needs one. */
+    public long runStep() {
+        long nowMillis = ports.getMillis();
+        for (Link link : pool.getLinks()) {
+            lossDetector.checkLink(link, nowMillis);
+            checkProof(link);
+        }
+        long oldestAgeMillis = envelopes.getOldestAgeMillis(nowMillis);
+        long silenceMillis = Math.min(oldestAgeMillis, nowMillis - timing.getReceiptMillis());
+        sendQueued(silenceMillis >= timing.getTimeoutMillis(), nowMillis);
+        sources.updateSources(selector.findPrimary(), nowMillis);
+        Link firstSource = sources.isEmpty() ? pool.findNearest(Link::isReady) : null;
+        if (firstSource != null) {
+            sources.addSource(firstSource, nowMillis);
+        }
+        long dueMillis = pool.maintainLinks(
+                computeDemand(oldestAgeMillis, silenceMillis),
+                envelopesPerSecond.getSum(nowMillis),
+                timing.getTimeoutMillis(),
+                nowMillis);
+        boolean hasQueued = envelopes.peekQueued() != null;
+        for (Link link : pool.getLinks()) {
+            link.flushRequest();
+            dueMillis = Math.min(dueMillis, lossDetector.computeNextCheckMillis(link, nowMillis));
+            if (hasQueued && link.window.getPauseEndMillis() > nowMillis) {
+                dueMillis = Math.min(dueMillis, link.window.getPauseEndMillis());
+            }
+        }
+        return Math.max(dueMillis, nowMillis + MIN_STEP_INTERVAL_MILLIS);
+    }
+
+    public long getNextOrdinal() {
+        return sources.getNextOrdinal();
+    }
+
+    /** Gives up the receipt at the next ordinal. */
+    public void skipOrdinal() {
+        sources.skipOrdinal();
+    }
+
+    /** The moving average of the time from sending an envelope to its receipt. */
+    public long getLatencyMillis() {
+        return timing.getLatencyMillis();
+    }
+
+    /** 0 if no envelope is open. */
+    public long getOldestAgeMillis(long nowMillis) {
+        return envelopes.getOldestAgeMillis(nowMillis);
+    }
+
+    public RouterStatistics createStatistics() {
+        Link primary = selector.findPrimary();
+        return new RouterStatistics(
+                envelopes.getResentCount(),
+                selector.getFailoverCount(),
+                primary == null ? -1 : primary.validatorIndex,
+                pool.getLinks().size(),
+                timing.getLatencyMillis(),
+                findLastError());
+    }
+
+    public void close() {
+        pool.closeLinks(ports.getMillis());
+    }
+
+    @Override
+    public String toString() {
+        ClientException lastError = findLastError();
+        return "openEnvelopeCount=" + envelopes.getCount() + ", nextOrdinal=" + getNextOrdinal() + ", links="
+                + pool.getLinks() + (lastError == null ? "" : ", lastError=" + lastError.getMessage());
+    }
+
+    private @Nullable ClientException findLastError() {
+        return lastRejection != null ? lastRejection : lastFailure;
+    }
+
+    /** A link that streams receipts proves itself only by also delivering the receipt of what it included. */
+    private void checkProof(Link link) {
+        if (link.proofOrdinal < 0 || !link.isReady()) {
+            return;
+        }
+        boolean isStreaming = sources.isStreaming(link);
+        if (isStreaming && !sources.hasDelivered(link, link.proofOrdinal)) {
+            return;
+        }
+        link.proofOrdinal = -1;
+        if (isStreaming
+                || selector.findPrimary() == null
+                || (link.isPreferred() && !pool.hasPenalty(link, ports.getMillis()))) {
+            selector.offerPrimary(link);
+        }
+    }
+
+    private void sendQueued(boolean isStalled, long nowMillis) {
+        for (RoutedEnvelope envelope = envelopes.peekQueued(); envelope != null; envelope = envelopes.peekQueued()) {
+            Link link = selector.selectLink(envelope, isStalled, nowMillis);
+            if (link == null) {
+                return;
+            }
+            envelopes.removeQueued();
+            sendCopy(envelope, link, nowMillis);
+            Link secondLink = envelope.needsTwoCopies ? selector.selectSecondLink(nowMillis) : null;
+            envelope.needsTwoCopies = false;
+            if (secondLink != null) {
+                sendCopy(envelope, secondLink, nowMillis);
+            }
+        }
+    }
+
+    private void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
+        envelopes.sendCopy(envelope, link, nowMillis);
+        if (link.isOnTrial
+                || ((selector.findPrimary() == null || link.isSuspect()) && !timing.hasRecentBlock(nowMillis))) {
+            sources.addSource(link, nowMillis);
+        }
+    }
+
+    private LinkPool.Demand computeDemand(long oldestAgeMillis, long silenceMillis) {
+        long timeoutMillis = timing.getTimeoutMillis();
+        if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || oldestAgeMillis >= MAX_ENVELOPE_AGE_MILLIS) {
+            return LinkPool.Demand.REPLACEMENT;
+        }
+        if (envelopes.peekQueued() != null) {
+            boolean isWindowFull =
+                    !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
+            return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;
+        }
+        if (!hasHadReadyLink) {
+            return LinkPool.Demand.FIRST_LINK;
+        }
+        return oldestAgeMillis >= timeoutMillis ? LinkPool.Demand.FAILOVER : LinkPool.Demand.NONE;
+    }
+
+    private void handleClosedLink(Link link) {
+        selector.leaveLink(link);
+        sources.removeLink(link);
+        for (EnvelopeCopy copy = link.findOldestCopy(); copy != null; copy = link.findOldestCopy()) {
+            envelopes.replaceCopy(copy);
+        }
+    }
+
+    private final class LinkListener implements GatewayConnection.Listener {
+        private final Link link;
+
+        LinkListener(Link link) {
+            this.link = link;
+        }
+
+        @Override
+        public void handleConnected() {
+            link.recordHandshake(ports.getMillis());
+            listener.handleConnected();
+        }
+
+        @Override
+        public void handleStatus(@Nullable GatewayStatus status) {
+            long nowMillis = ports.getMillis();
+            boolean isNew = link.getState() == Link.State.CONNECTING;
+            pool.recordStatus(link, nowMillis);
+            if (isNew && (!hasHadReadyLink || (link.isPreferred() && status != null && !pool.hasFailed(link)))) {
+                selector.offerPrimary(link);
+            }
+            hasHadReadyLink = true;
+            if (status != null) {
+                selector.recordStatus(link);
+            }
+            listener.handleStatus(status);
+            listener.handleEvent();
+        }
+
+        @Override
+        public void handleResponse(SubmitResponse response) {
+            long nowMillis = ports.getMillis();
+            boolean hasBacklog = response.getHasBacklog() && !isOrdered;
+            for (EnvelopeResult result : response.getResultsList()) {
+                EnvelopeCopy copy = result.hasError() ? envelopes.rejectCopy(link, result) : null;
+                if (copy == null) {
+                    continue;
+                }
+                ApiError error = result.getError();
+                hasBacklog = hasBacklog || error.getCode() == ErrorCode.OVERLOADED;
+                selector.recordRejection();
+                if (link.window.startPause(error.getRetryDelayMillis(), ports.getRandom(), nowMillis)) {
+                    lastRejection = ClientException.createForValidator(link.validatorIndex, error);
+                    lossDetector.recordRejection(copy, nowMillis);
+                }
+            }
+            if (hasBacklog) {
+                link.window.reduceLimit(nowMillis);
+            }
+            listener.handleEvent();
+        }
+
+        @Override
+        public long getNextOrdinal() {
+            return sources.getNextOrdinal();
+        }
+
+        @Override
+        public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
+            sources.recordDelivery(link, endOrdinal);
+            if (endOrdinal > sources.getNextOrdinal()) {
+                long nowMillis = ports.getMillis();
+                lastRejection = null;
+                lastFailure = null;
+                timing.recordBlock(
+                        receipts.get(0).checkpoint().header(), envelopes.getOldestAgeMillis(nowMillis), nowMillis);
+            }
+            for (Receipt receipt : receipts) {
+                if (sources.acceptOrdinal(link, receipt.leaf().ordinal())) {
+                    listener.handleReceipt(receipt);
+                }
+            }
+            listener.handleEvent();
+        }
+
+        @Override
+        public void handleFailure(ClientException error) {
+            lastFailure = error;
+            pool.closeFailedLink(link, error.getCode(), ports.getMillis());
+            listener.handleLinkFailure(link.validatorIndex, error);
+            listener.handleEvent();
+        }
+    }
+}

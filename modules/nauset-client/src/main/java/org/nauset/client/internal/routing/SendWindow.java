@@ -1,0 +1,74 @@
+package org.nauset.client.internal.routing;
+
+import java.util.random.RandomGenerator;
+
+/** Limits the bytes in flight on one link. Refusals and backlog reports shrink it, and receipts widen it again. */
+final class SendWindow {
+    private static final long MIN_PAUSE_MILLIS = 250;
+    /** Also bounds the retry delay that a validator asks for. */
+    private static final long MAX_PAUSE_MILLIS = 1000;
+
+    private final long maxBytes;
+    private final long minBytes;
+    private long limitBytes;
+    private long inFlightBytes;
+    private long pauseEndMillis = ClusterTiming.DISTANT_PAST;
+    private long reductionMillis = ClusterTiming.DISTANT_PAST;
+    /** The pauses since the validator last included an envelope. */
+    private int pauseCount;
+
+    SendWindow(long maxBytes) {
+        this.maxBytes = maxBytes;
+        minBytes = maxBytes / 32;
+        limitBytes = maxBytes;
+    }
+
+    void addInFlight(int sizeBytes) {
+        inFlightBytes += sizeBytes;
+    }
+
+    boolean hasRoom(long nowMillis) {
+        return nowMillis >= pauseEndMillis && inFlightBytes < getLimitBytes();
+    }
+
+    /** Refilling each small space at once would cost a request, and a signature in a unit, per few envelopes. */
+    boolean hasRoomForRun(long nowMillis) {
+        return nowMillis >= pauseEndMillis && inFlightBytes <= getLimitBytes() * 7 / 8;
+    }
+
+    boolean isRefusing() {
+        return pauseCount > 0;
+    }
+
+    long getPauseEndMillis() {
+        return pauseEndMillis;
+    }
+
+    void recordInclusion(int sizeBytes, long sentMillis) {
+        pauseCount = 0;
+        if (sentMillis > reductionMillis) {
+            limitBytes = Math.min(maxBytes, limitBytes + sizeBytes / 4);
+        }
+    }
+
+    /** The validator's queue holds more of the member's envelopes than its next units take. */
+    void reduceLimit(long nowMillis) {
+        limitBytes = Math.max(minBytes, Math.min(limitBytes, inFlightBytes * 3 / 4));
+        reductionMillis = nowMillis;
+    }
+
+    /** Returns false if the link is paused already. */
+    boolean startPause(long retryDelayMillis, RandomGenerator random, long nowMillis) {
+        if (nowMillis < pauseEndMillis) {
+            return false;
+        }
+        pauseEndMillis = nowMillis
+                + Backoff.drawDelay(
+                        Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);
+        return true;
+    }
+
+    private long getLimitBytes() {
+        return isRefusing() ? minBytes : limitBytes;
+    }
+}

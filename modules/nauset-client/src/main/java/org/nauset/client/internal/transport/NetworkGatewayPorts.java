@@ -1,0 +1,83 @@
+package org.nauset.client.internal.transport;
+
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Genesis;
+
+/** Runs a gateway on one event loop of a context, with gRPC connections. */
+public final class NetworkGatewayPorts implements GatewayPorts {
+    private final ClientContext context;
+    private final Credentials credentials;
+    private final Digest gatewayId;
+    private final EventLoop eventLoop;
+    private final EnvelopeSigner signer;
+    /** Validators must not be able to predict a gateway's links. */
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+    public NetworkGatewayPorts(ClientContext context, Credentials credentials) {
+        this.context = context;
+        this.credentials = credentials;
+        gatewayId = credentials.getClientId();
+        eventLoop = context.selectEventLoop();
+        signer = new EnvelopeSigner(context, credentials.getKey(), eventLoop);
+    }
+
+    @Override
+    public Genesis getGenesis() {
+        return context.getGenesis();
+    }
+
+    @Override
+    public ClientIdentity getIdentity() {
+        return credentials.getCaller().toIdentity();
+    }
+
+    @Override
+    public ValidatorDirectory getDirectory() {
+        return context.getDirectory();
+    }
+
+    @Override
+    public long getMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Tasks are never cancelled, and handle their own failures.
+    public void scheduleTask(long delayMillis, Runnable task) {
+        if (delayMillis > 0) {
+            eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+        } else {
+            eventLoop.execute(task);
+        }
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
+        ValidatorConnection connection = context.openConnection(credentials, validatorIndex, eventLoop);
+        return new GrpcGatewayConnection(context, connection, eventLoop, gatewayId, listener);
+    }
+
+    @Override
+    public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
+        return signer.signEnvelopes(unsignedEnvelopes);
+    }
+}

@@ -265,22 +265,22 @@ public final class Router {
         @Override
         public void handleResponse(SubmitResponse response) {
             long nowMillis = ports.getMillis();
-            boolean hasBacklog = response.getHasBacklog() && !isOrdered;
+            boolean isOverloaded = false;
             for (EnvelopeResult result : response.getResultsList()) {
                 EnvelopeCopy copy = result.hasError() ? envelopes.rejectCopy(link, result) : null;
                 if (copy == null) {
                     continue;
                 }
                 ApiError error = result.getError();
-                hasBacklog = hasBacklog || error.getCode() == ErrorCode.OVERLOADED;
+                isOverloaded = isOverloaded || error.getCode() == ErrorCode.OVERLOADED;
                 selector.recordRejection();
                 if (link.window.startPause(error.getRetryDelayMillis(), ports.getRandom(), nowMillis)) {
                     lastRejection = ClientException.createForValidator(link.validatorIndex, error);
                     lossDetector.recordRejection(copy, nowMillis);
                 }
             }
-            if (hasBacklog) {
-                link.window.reduceLimit(nowMillis);
+            if (isOverloaded || (response.getHasBacklog() && !isOrdered)) {
+                link.window.reduceLimit(isOverloaded, nowMillis);
             }
             listener.handleEvent();
         }

@@ -9,7 +9,9 @@ final class SendWindow {
     private static final long MAX_PAUSE_MILLIS = 1000;
 
     private final long maxBytes;
-    private final long minBytes;
+    /** An eighth of a unit, which hardly lengthens a queue. Below it, the limit doubles per latency. */
+    private final long smallBytes;
+
     private long limitBytes;
     private long inFlightBytes;
     private long pauseEndMillis = ClusterTiming.DISTANT_PAST;
@@ -19,7 +21,7 @@ final class SendWindow {
 
     SendWindow(long maxBytes) {
         this.maxBytes = maxBytes;
-        minBytes = maxBytes / 32;
+        smallBytes = maxBytes / 32;
         limitBytes = maxBytes;
     }
 
@@ -47,13 +49,13 @@ final class SendWindow {
     void recordInclusion(int sizeBytes, long sentMillis) {
         pauseCount = 0;
         if (sentMillis > reductionMillis) {
-            limitBytes = Math.min(maxBytes, limitBytes + sizeBytes / 4);
+            limitBytes = Math.min(maxBytes, limitBytes + (limitBytes < smallBytes ? sizeBytes : sizeBytes / 4));
         }
     }
 
     /** The validator's queue holds more of the member's envelopes than its next units take. */
-    void reduceLimit(long nowMillis) {
-        limitBytes = Math.max(minBytes, Math.min(limitBytes, inFlightBytes * 3 / 4));
+    void reduceLimit(boolean wasRefused, long nowMillis) {
+        limitBytes = Math.min(limitBytes, Math.max(wasRefused ? 1 : smallBytes, inFlightBytes * 3 / 4));
         reductionMillis = nowMillis;
     }
 
@@ -69,6 +71,6 @@ final class SendWindow {
     }
 
     private long getLimitBytes() {
-        return isRefusing() ? minBytes : limitBytes;
+        return isRefusing() ? Math.min(smallBytes, limitBytes) : limitBytes;
     }
 }

@@ -1,0 +1,242 @@
+package org.nauset.client.model;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.nauset.client.model.ModelScenario.Incident;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.GenesisMember;
+import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/**
+ * Production gateways and modelled validators in simulated time. Consensus is abstract: all validators create a unit at
+ * once, and it is certified five or six rounds later. A round lasts until a quorum has done its processor work, so
+ * requests, handshakes and duplicates slow the cluster as they do on hosts.
+ */
+final class ModelCluster {
+    static final int PAYLOAD_BYTES = 300;
+    private static final int CERTIFICATION_ROUNDS = 5;
+    private static final int DRAIN_MILLIS = 30_000;
+    /** Processor milliseconds at every validator. */
+    private static final double ROUND_COST_PER_VALIDATOR = 1.25;
+
+    private static final double INSTRUCTION_COST = 0.009;
+    private static final double SHARED_SIGNATURE_COST = 0.02;
+    private static final double CORE_COUNT = 3.4;
+
+    private record Block(long timestampMillis, List<ModelValidator.Copy> copies) {}
+
+    final ModelScenario scenario;
+    final Genesis genesis;
+    final SplittableRandom random;
+    final ModelMeasurements measurements;
+    final List<ModelValidator> validators = new ArrayList<>();
+    private final ModelLoad load;
+    /** By millisecond. */
+    private final List<List<Runnable>> tasks = Stream.<List<Runnable>>generate(ArrayList::new)
+            .limit(ModelScenario.END_MILLIS + DRAIN_MILLIS)
+            .collect(Collectors.toCollection(ArrayList::new));
+
+    private final Map<Integer, Block> blocks = new HashMap<>();
+    private List<ModelValidator.Copy> lateCopies = new ArrayList<>();
+    private int nowMillis;
+    private int round;
+    private long roundStartMillis;
+
+    private ModelCluster(ModelScenario scenario) {
+        this.scenario = scenario;
+        random = new SplittableRandom(scenario.seed());
+        genesis = createGenesis(scenario);
+        measurements = new ModelMeasurements(scenario);
+        for (int index = 0; index < scenario.validatorCount(); index++) {
+            validators.add(new ModelValidator(this, index));
+        }
+        load = new ModelLoad(this);
+    }
+
+    static ModelMeasurements.Summary runScenario(ModelScenario scenario) {
+        return new ModelCluster(scenario).runToEnd();
+    }
+
+    long getMillis() {
+        return nowMillis;
+    }
+
+    int getRound() {
+        return round;
+    }
+
+    long getMillisSinceRound() {
+        return nowMillis - roundStartMillis;
+    }
+
+    void scheduleTask(long delayMillis, Runnable task) {
+        long dueMillis = nowMillis + Math.max(0, delayMillis);
+        if (dueMillis < tasks.size()) {
+            tasks.get((int) dueMillis).add(task);
+        }
+    }
+
+    private ModelMeasurements.Summary runToEnd() {
+        scheduleTask(0, this::runRound);
+        scheduleTask(ModelScenario.ONSET_MILLIS, this::startIncident);
+        for (;
+                nowMillis < tasks.size() && (nowMillis < ModelScenario.END_MILLIS || measurements.openCount > 0);
+                nowMillis++) {
+            load.offerLoad();
+            List<Runnable> dueTasks = tasks.get(nowMillis);
+            for (int index = 0; index < dueTasks.size(); index++) {
+                dueTasks.get(index).run();
+            }
+            tasks.set(nowMillis, List.of());
+        }
+        return measurements.createSummary(load.getGatewayCount());
+    }
+
+    private void startIncident() {
+        measurements.resetCounts();
+        Incident incident = scenario.incident();
+        int faultBound = genesis.getFaultBound();
+        List<Incident> behaviors = List.copyOf(EnumSet.range(Incident.KILL, Incident.FORGED_COPY));
+        ModelScenario.Network network = scenario.network();
+        switch (incident) {
+            case KILL, FREEZE ->
+                validators.stream()
+                        .sorted(Comparator.comparingInt(
+                                validator -> -network.bestConnectedSites.indexOf(network.getSite(validator.index))))
+                        .limit(faultBound)
+                        .forEach(validator -> validator.setBehavior(incident));
+            case MIXED ->
+                validators
+                        .subList(0, faultBound)
+                        .forEach(validator -> validator.setBehavior(
+                                behaviors.get(Math.floorMod(validator.index + scenario.seed(), behaviors.size()))));
+            case PAUSE -> interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
+            case POWER_LOSS, COLD_START ->
+                interruptValidators(validators.size(), Incident.KILL, ModelScenario.OUTAGE_MILLIS);
+            case HALF_LOAD -> validators.get(0).setBehavior(Incident.KILL);
+            default ->
+                validators
+                        .subList(0, behaviors.contains(incident) ? faultBound : 0)
+                        .forEach(validator -> validator.setBehavior(incident));
+        }
+        load.startIncident();
+    }
+
+    /** A killed validator accepts connections again 2 s before it votes. */
+    private void interruptValidators(int count, Incident behavior, int durationMillis) {
+        for (ModelValidator validator : validators.subList(0, count)) {
+            validator.setBehavior(behavior);
+            validator.votingMillis = nowMillis + (long) durationMillis;
+            scheduleTask(
+                    durationMillis - (behavior == Incident.KILL ? 2000 : 0),
+                    () -> validator.setBehavior(Incident.NONE));
+        }
+    }
+
+    private void runRound() {
+        List<ModelValidator> voters =
+                validators.stream().filter(ModelValidator::isVoting).toList();
+        if (voters.size() < genesis.getQuorumSize()) {
+            validators.forEach(ModelValidator::takeClientWork);
+            scheduleTask(10, this::runRound);
+            return;
+        }
+        round++;
+        roundStartMillis = nowMillis;
+        certifyBlock(round - CERTIFICATION_ROUNDS);
+        Block block = new Block(nowMillis, lateCopies);
+        blocks.put(round, block);
+        lateCopies = new ArrayList<>();
+        double roundWork = ROUND_COST_PER_VALIDATOR * validators.size();
+        for (ModelValidator validator : voters) {
+            ModelValidator.Unit unit = validator.createUnit();
+            (validator.index % 3 == 2 ? lateCopies : block.copies()).addAll(unit.copies());
+            roundWork += scenario.scale()
+                    * (unit.copies().size() * INSTRUCTION_COST + unit.signatureCount() * SHARED_SIGNATURE_COST);
+        }
+        double[] clientWork = voters.stream()
+                .filter(ModelValidator::isHonest)
+                .mapToDouble(ModelValidator::takeClientWork)
+                .sorted()
+                .toArray();
+        double processorMillis = (roundWork + clientWork[genesis.getQuorumSize() - 1]) / CORE_COUNT;
+        scheduleTask(
+                (long) (Math.max(scenario.getRoundMillis(nowMillis), processorMillis) * random.nextDouble(0.9, 1.1)),
+                this::runRound);
+    }
+
+    private void certifyBlock(int height) {
+        Block block = blocks.remove(height);
+        if (block == null) {
+            return;
+        }
+        Checkpoint checkpoint = new Checkpoint(
+                new BlockHeader(
+                        height,
+                        Digest.ZERO,
+                        0,
+                        0,
+                        0,
+                        Digest.ZERO,
+                        Digest.ZERO,
+                        genesis.timestampMillis() + block.timestampMillis(),
+                        Digest.ZERO,
+                        0),
+                Bytes.EMPTY);
+        Set<ModelGateway> gateways = new LinkedHashSet<>();
+        for (ModelValidator.Copy copy : block.copies()) {
+            gateways.add(copy.getGateway());
+            if (!copy.getGateway().applyEnvelope(copy.envelope(), checkpoint)) {
+                copy.connection().rejectEnvelope(copy.envelope(), ErrorCode.OUT_OF_ORDER);
+            }
+        }
+        gateways.forEach(ModelGateway::publishReceipts);
+    }
+
+    private static Genesis createGenesis(ModelScenario scenario) {
+        int validatorCount = scenario.validatorCount();
+        ProtocolParameters defaults = ProtocolParameters.createDefaults(validatorCount);
+        ProtocolParameters parameters = new ProtocolParameters(
+                PAYLOAD_BYTES,
+                1024,
+                defaults.maxUnitBytes() / scenario.scale(),
+                512,
+                2048,
+                "1",
+                validatorCount,
+                100,
+                defaults.sequenceWindow(),
+                50,
+                1,
+                1);
+        GenesisMember member = DealtCluster.dealLocalCluster(4, 0, new Random(1))
+                .genesis()
+                .members()
+                .get(0);
+        return new Genesis(
+                1_800_000_000_000L,
+                true,
+                parameters,
+                Collections.nCopies(validatorCount, member),
+                Bytes.EMPTY,
+                Bytes.EMPTY,
+                List.of());
+    }
+}

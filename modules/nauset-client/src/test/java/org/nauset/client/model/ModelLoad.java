@@ -1,0 +1,89 @@
+package org.nauset.client.model;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
+import org.nauset.client.model.ModelScenario.Incident;
+
+/** Poisson arrivals at gateways whose rates follow Zipf's law. Gateway g belongs to member g mod n. */
+final class ModelLoad {
+    private static final int GATEWAY_COUNT = 9000;
+    private static final double STANDARD_RATE = 40_000;
+    private static final int START_MILLIS = 3000;
+
+    private final ModelCluster cluster;
+    private final ModelScenario scenario;
+    private final List<ModelGateway> gateways = new ArrayList<>();
+    private final double[] cumulativeRates;
+
+    ModelLoad(ModelCluster cluster) {
+        this.cluster = cluster;
+        scenario = cluster.scenario;
+        cumulativeRates = new double[GATEWAY_COUNT / scenario.scale()];
+        for (int index = 0; index < cumulativeRates.length; index++) {
+            gateways.add(new ModelGateway(cluster, index % scenario.validatorCount()));
+        }
+        if (scenario.incident() == Incident.HALF_LOAD) {
+            assignRates(memberIndex -> Math.min(memberIndex, 1), group -> STANDARD_RATE / 2);
+        } else {
+            assignRates(memberIndex -> 0, group -> Double.parseDouble(System.getProperty("rate", "" + STANDARD_RATE)));
+        }
+    }
+
+    int getGatewayCount() {
+        return gateways.size();
+    }
+
+    void startIncident() {
+        if (scenario.incident() == Incident.GATEWAY_RESTART || scenario.incident() == Incident.COLD_START) {
+            gateways.forEach(ModelGateway::restartGateway);
+        } else if (scenario.isOverload()) {
+            double totalRate = ModelScenario.CAPACITY * (scenario.incident() == Incident.OVERLOAD ? 1.2 : 3);
+            double lightRate = 0.9 * ModelScenario.CAPACITY / scenario.validatorCount();
+            assignRates(
+                    memberIndex -> scenario.isWithinShare(memberIndex) ? memberIndex : 0,
+                    group -> group == 0 ? totalRate - lightRate * scenario.validatorCount() / 2 : lightRate);
+        }
+    }
+
+    /** Submits the arrivals of one millisecond. */
+    void offerLoad() {
+        long nowMillis = cluster.getMillis();
+        if (nowMillis < START_MILLIS || nowMillis >= ModelScenario.END_MILLIS) {
+            return;
+        }
+        double totalRate = cumulativeRates[cumulativeRates.length - 1];
+        for (double arrival = cluster.random.nextExponential();
+                arrival < totalRate / 1000;
+                arrival += cluster.random.nextExponential()) {
+            int index = Arrays.binarySearch(cumulativeRates, cluster.random.nextDouble(totalRate));
+            gateways.get(index < 0 ? -index - 1 : index).submitInstruction();
+        }
+        long incidentMillis = nowMillis - ModelScenario.ONSET_MILLIS;
+        if (scenario.incident() == Incident.FILES
+                && incidentMillis >= 0
+                && incidentMillis < 20_000
+                && nowMillis % 20 == 0) {
+            ModelGateway sender = gateways.get(gateways.size() / 2 + (int) (nowMillis / 20 % 10));
+            for (int count = 0; count < 1000 / scenario.scale(); count++) {
+                sender.submitInstruction();
+            }
+        }
+    }
+
+    /** Divides the rate of each group of members among its gateways. */
+    private void assignRates(IntUnaryOperator groupOfMember, IntToDoubleFunction rateOfGroup) {
+        double[] groupWeights = new double[scenario.validatorCount()];
+        for (int index = 0; index < gateways.size(); index++) {
+            groupWeights[groupOfMember.applyAsInt(gateways.get(index).memberIndex)] += 1.0 / (index + 1);
+        }
+        double sum = 0;
+        for (int index = 0; index < gateways.size(); index++) {
+            int group = groupOfMember.applyAsInt(gateways.get(index).memberIndex);
+            sum += rateOfGroup.applyAsDouble(group) / scenario.scale() / (index + 1) / groupWeights[group];
+            cumulativeRates[index] = sum;
+        }
+    }
+}

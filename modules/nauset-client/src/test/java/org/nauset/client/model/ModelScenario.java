@@ -1,0 +1,148 @@
+package org.nauset.client.model;
+
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One run of the model: the standard load, and an incident that starts after the warm-up.
+ *
+ * @param scale divides the gateways, the load, the unit size and the validators' processor speed
+ * @param skipsDuplicates false for validators of release 0.1.0
+ */
+record ModelScenario(
+        Incident incident,
+        Network network,
+        int validatorCount,
+        int scale,
+        boolean isOrdered,
+        boolean skipsDuplicates,
+        long seed) {
+    static final int ONSET_MILLIS = 25_000;
+    static final int END_MILLIS = ONSET_MILLIS + 40_000;
+    static final int PAUSE_MILLIS = 5000;
+    static final int OUTAGE_MILLIS = 8000;
+    /** The highest rate at which the modelled validators keep p99 below 1.5 s, at scale 1. */
+    static final int CAPACITY = 150_000;
+
+    enum Network {
+        ATLANTIC(54, 75, 100, """
+                6 16 64 17 78 93
+                16 5 51 27 88 104
+                64 51 3 61 129 143
+                17 27 61 4 79 93
+                78 88 129 79 3 18
+                93 104 143 93 18 4""", List.of(3, 1)),
+        GLOBAL(110, 150, 215, """
+                6 64 78 93 150 219 200 115
+                64 3 129 143 98 161 141 175
+                78 129 3 18 213 170 266 187
+                93 143 18 4 227 161 251 205
+                150 98 213 227 3 71 106 259
+                219 161 170 161 71 4 95 328
+                200 141 266 251 106 95 4 312
+                115 175 187 205 259 328 312 3""", List.of(5, 1, 0));
+
+        final int healthyRoundMillis;
+        final int crashRoundMillis;
+        final int attackRoundMillis;
+        /** The sites whose validators crash first; the last has priority. */
+        final ImmutableList<Integer> bestConnectedSites;
+
+        private final ImmutableList<ImmutableList<Integer>> roundTrips;
+
+        Network(
+                int healthyRoundMillis,
+                int crashRoundMillis,
+                int attackRoundMillis,
+                String matrix,
+                List<Integer> bestConnectedSites) {
+            this.healthyRoundMillis = healthyRoundMillis;
+            this.crashRoundMillis = crashRoundMillis;
+            this.attackRoundMillis = attackRoundMillis;
+            this.bestConnectedSites = ImmutableList.copyOf(bestConnectedSites);
+            roundTrips = matrix.lines()
+                    .map(row ->
+                            Stream.of(row.split(" ")).map(Integer::valueOf).collect(ImmutableList.toImmutableList()))
+                    .collect(ImmutableList.toImmutableList());
+        }
+
+        int getSite(int memberIndex) {
+            return memberIndex % roundTrips.size();
+        }
+
+        int getOneWayMillis(int memberIndex, int validatorIndex) {
+            return (roundTrips.get(getSite(memberIndex)).get(getSite(validatorIndex)) + 1) / 2;
+        }
+    }
+
+    /** Those from KILL to FORGED_COPY are behaviors of f validators. */
+    enum Incident {
+        NONE,
+        KILL,
+        FREEZE,
+        CENSOR,
+        /** All liars drop the same tenth of the sequence numbers. */
+        CENSOR_SOME,
+        /** The liars know the gateway's timeout, and include each envelope just within it. */
+        SLOW_SERVICE,
+        FALSE_REFUSAL,
+        SLOW_REFUSAL,
+        WITHHOLD_RECEIPTS,
+        FALSE_RECEIPTS,
+        /** A censor's unit holds a copy that is never ordered, so honest validators hold theirs for four rounds. */
+        FORGED_COPY,
+        /** All of those behaviors, while forks slow the rounds. */
+        MIXED,
+        /** Rounds take 215 ms, and no validator is faulty. */
+        SLOW_ROUNDS,
+        /** f + 1 validators freeze for PAUSE_MILLIS. */
+        PAUSE,
+        /** Every validator is down for OUTAGE_MILLIS. */
+        POWER_LOSS,
+        /** As POWER_LOSS, and the gateways start during it. */
+        COLD_START,
+        GATEWAY_RESTART,
+        /** Ten slow gateways add 125% of the load for 20 s, in files. */
+        FILES,
+        /** Member 0 has half of the load, and its validator is killed. */
+        HALF_LOAD,
+        /** 1.2 times the capacity; half of the members stay within their share. */
+        OVERLOAD,
+        /** The same with 3 times the capacity. */
+        HEAVY_OVERLOAD
+    }
+
+    boolean isOverload() {
+        return incident == Incident.OVERLOAD || incident == Incident.HEAVY_OVERLOAD;
+    }
+
+    boolean isWithinShare(int memberIndex) {
+        return !isOverload() || memberIndex >= validatorCount / 2;
+    }
+
+    /** From when the targets for the settled state apply. */
+    int getSettledMillis() {
+        return ONSET_MILLIS
+                + switch (incident) {
+                    case PAUSE -> PAUSE_MILLIS + 3000;
+                    case POWER_LOSS -> OUTAGE_MILLIS + 5000;
+                    case COLD_START -> OUTAGE_MILLIS;
+                    default -> 10_000;
+                };
+    }
+
+    /** The duration of a round while processors have time to spare. */
+    int getRoundMillis(long nowMillis) {
+        int settledMillis = nowMillis < ONSET_MILLIS
+                ? network.healthyRoundMillis
+                : switch (incident) {
+                    case KILL, FREEZE -> network.crashRoundMillis;
+                    case MIXED ->
+                        nowMillis < ONSET_MILLIS + 2000 ? network.attackRoundMillis + 45 : network.attackRoundMillis;
+                    case SLOW_ROUNDS -> 215;
+                    default -> network.healthyRoundMillis;
+                };
+        return settledMillis + Math.max(0, validatorCount - 64) / 4;
+    }
+}

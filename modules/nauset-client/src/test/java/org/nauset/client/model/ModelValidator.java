@@ -1,0 +1,223 @@
+package org.nauset.client.model;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.nauset.client.model.ModelScenario.Incident;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** A validator's submission queue, which is fair among members, its units and its lies to gateways. */
+final class ModelValidator {
+    /** Processor milliseconds. */
+    private static final double SIGNATURE_COST = 0.05;
+
+    private static final double HANDSHAKE_COST = 1.5;
+    private static final double HANDSHAKE_CORES = 0.5;
+    /** About a second of service near the capacity. */
+    private static final int QUEUE_UNIT_COUNT = 8;
+
+    private static final int HOLD_ROUND_COUNT = 4;
+    private static final int MERGED_BYTES = Integer.BYTES + ModelCluster.PAYLOAD_BYTES;
+
+    record Copy(ModelConnection connection, Envelope envelope) {
+        ModelGateway getGateway() {
+            return connection.gateway;
+        }
+    }
+
+    record Unit(List<Copy> copies, int signatureCount) {}
+
+    private static final class MemberQueue {
+        final Queue<Copy> copies = new ArrayDeque<>();
+        /** The consecutive units that left some of the copies waiting. */
+        int missedUnitCount;
+    }
+
+    final int index;
+    final Set<ModelConnection> connections = new LinkedHashSet<>();
+    long votingMillis;
+    private final ModelCluster cluster;
+    private final int unitBytes;
+    private final List<MemberQueue> memberQueues;
+    /** The queues that are not empty, in the order of their next turn. */
+    private final Queue<MemberQueue> activeQueues = new ArrayDeque<>();
+
+    private final List<Runnable> frozenTasks = new ArrayList<>();
+    private Incident behavior = Incident.NONE;
+    private int queuedCount;
+    private double clientWork;
+    private double handshakeEndMillis;
+
+    ModelValidator(ModelCluster cluster, int index) {
+        this.cluster = cluster;
+        this.index = index;
+        unitBytes = cluster.genesis.parameters().maxUnitBytes();
+        memberQueues = Stream.generate(MemberQueue::new)
+                .limit(cluster.scenario.validatorCount())
+                .toList();
+    }
+
+    Incident getBehavior() {
+        return behavior;
+    }
+
+    void setBehavior(Incident nextBehavior) {
+        behavior = nextBehavior;
+        if (behavior == Incident.KILL) {
+            connections.forEach(ModelConnection::resetConnection);
+            connections.clear();
+            memberQueues.forEach(queue -> queue.copies.clear());
+            activeQueues.clear();
+            queuedCount = 0;
+        } else if (behavior == Incident.NONE) {
+            frozenTasks.forEach(Runnable::run);
+            frozenTasks.clear();
+            connections.forEach(ModelConnection::sendReceipts);
+        }
+    }
+
+    boolean isHonest() {
+        return behavior == Incident.NONE;
+    }
+
+    boolean isVoting() {
+        return behavior != Incident.KILL && behavior != Incident.FREEZE && cluster.getMillis() >= votingMillis;
+    }
+
+    boolean isCurrent() {
+        return cluster.getMillisSinceRound() <= 5000;
+    }
+
+    boolean hasBacklog(int memberIndex) {
+        return isHonest() && memberQueues.get(memberIndex).missedUnitCount > 2;
+    }
+
+    void addClientWork(double costMillis) {
+        clientWork += costMillis * cluster.scenario.scale();
+    }
+
+    double takeClientWork() {
+        double work = clientWork;
+        clientWork = 0;
+        return work;
+    }
+
+    void runWhenAwake(Runnable task) {
+        if (behavior == Incident.FREEZE) {
+            frozenTasks.add(task);
+        } else {
+            task.run();
+        }
+    }
+
+    void acceptConnection(ModelConnection connection, Runnable handshakeHandler) {
+        if (behavior == Incident.KILL) {
+            connection.resetConnection();
+            return;
+        }
+        connections.add(connection);
+        runWhenAwake(() -> {
+            cluster.measurements.handshakeCount++;
+            handshakeEndMillis = Math.max(handshakeEndMillis, (double) cluster.getMillis())
+                    + HANDSHAKE_COST * cluster.scenario.scale() / HANDSHAKE_CORES;
+            cluster.scheduleTask((long) handshakeEndMillis - cluster.getMillis(), () -> {
+                addClientWork(HANDSHAKE_COST);
+                handshakeHandler.run();
+            });
+        });
+    }
+
+    void receiveCopy(Copy copy) {
+        long sequence = copy.envelope().getFirstSequence();
+        long timeoutMillis = Math.max(600, copy.getGateway().getLatencyMillis() * 3 / 2);
+        long roundMillis = cluster.scenario.getRoundMillis(cluster.getMillis());
+        timeoutMillis = Math.min(timeoutMillis, Math.max(1000, Math.min(2500, 12 * roundMillis)));
+        switch (behavior) {
+            case CENSOR -> {}
+            case CENSOR_SOME -> {
+                if (sequence % 10 != 0) {
+                    admitCopy(copy);
+                }
+            }
+            case FORGED_COPY -> copy.getGateway().forgedSequences.add(sequence);
+            case SLOW_SERVICE -> copy.connection().delayInOrder(timeoutMillis - 8 * roundMillis, () -> admitCopy(copy));
+            case FALSE_REFUSAL -> refuseCopy(copy);
+            case SLOW_REFUSAL -> copy.connection().delayInOrder(timeoutMillis - 50, () -> refuseCopy(copy));
+            default -> admitCopy(copy);
+        }
+    }
+
+    /** Members take turns. Consecutive copies of a gateway merge. */
+    Unit createUnit() {
+        List<Copy> copies = new ArrayList<>();
+        Map<ModelGateway, Long> lastSequences = new HashMap<>();
+        int signatureCount = 0;
+        while (!activeQueues.isEmpty()
+                && (copies.size() + 1) * MERGED_BYTES + (signatureCount + 1) * Envelope.OVERHEAD_BYTES <= unitBytes) {
+            MemberQueue queue = activeQueues.element();
+            Copy copy = queue.copies.remove();
+            queuedCount--;
+            if (queue.copies.isEmpty()) {
+                activeQueues.remove().missedUnitCount = 0;
+            } else if (!hasPriority(copy)) {
+                activeQueues.add(activeQueues.remove());
+            }
+            if (!isDuplicate(copy)) {
+                long sequence = copy.envelope().getFirstSequence();
+                Long previous = lastSequences.put(copy.getGateway(), sequence);
+                signatureCount += previous != null && previous == sequence - 1 ? 0 : 1;
+                copies.add(copy);
+                if (!copy.envelope().isOrdered()) {
+                    copy.getGateway().unitRounds.putIfAbsent(sequence, cluster.getRound());
+                }
+            }
+        }
+        activeQueues.forEach(queue -> queue.missedUnitCount++);
+        return new Unit(copies, signatureCount);
+    }
+
+    private boolean isDuplicate(Copy copy) {
+        long sequence = copy.envelope().getFirstSequence();
+        return cluster.scenario.skipsDuplicates()
+                && (copy.getGateway().isFinal(sequence)
+                        || copy.getGateway().unitRounds.getOrDefault(sequence, Integer.MAX_VALUE) < cluster.getRound());
+    }
+
+    private void admitCopy(Copy copy) {
+        MemberQueue queue = memberQueues.get(copy.getGateway().memberIndex);
+        int queueLimit = QUEUE_UNIT_COUNT * unitBytes / MERGED_BYTES;
+        if (!isCurrent()) {
+            copy.connection().rejectEnvelope(copy.envelope(), ErrorCode.UNAVAILABLE);
+        } else if (copy.getGateway().forgedSequences.remove(copy.envelope().getFirstSequence())) {
+            cluster.scheduleTask(
+                    (long) HOLD_ROUND_COUNT * cluster.scenario.getRoundMillis(cluster.getMillis()),
+                    () -> admitCopy(copy));
+        } else if (queuedCount >= queueLimit
+                && queue.copies.size() * (hasPriority(copy) ? 1 : activeQueues.size()) >= queueLimit) {
+            refuseCopy(copy);
+        } else if (!isDuplicate(copy)) {
+            addClientWork(SIGNATURE_COST);
+            if (queue.copies.isEmpty()) {
+                activeQueues.add(queue);
+            }
+            queue.copies.add(copy);
+            queuedCount++;
+        }
+    }
+
+    /** Stands for the weights that favor a member with a low rate in the whole cluster. */
+    private boolean hasPriority(Copy copy) {
+        return cluster.scenario.isOverload() && cluster.scenario.isWithinShare(copy.getGateway().memberIndex);
+    }
+
+    private static void refuseCopy(Copy copy) {
+        copy.connection().rejectEnvelope(copy.envelope(), ErrorCode.OVERLOADED);
+    }
+}

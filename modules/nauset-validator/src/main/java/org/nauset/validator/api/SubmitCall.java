@@ -50,6 +50,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     private final CallSession session;
     private final ResponseStream<SubmitResponse> responses;
     private final VerificationBudget verificationBudget;
+    /** Empty between requests. */
+    private final EnvelopeChain chain;
 
     /** Bounded by the outstanding cost limit, since each element was an outstanding envelope. Guarded by its monitor. */
     private final List<SkippedEnvelope> skippedEnvelopes = new ArrayList<>();
@@ -58,6 +60,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     private long nextResponseNanos = System.nanoTime();
     private boolean isResponseScheduled;
     private boolean isAwaitingRequest;
+    private boolean reportsAcceptance;
     private long nextReportNanos = System.nanoTime();
     private long reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
 
@@ -70,6 +73,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         this.context = context;
         this.session = session;
         this.responses = responses;
+        chain = new EnvelopeChain(context.genesis().parameters());
     }
 
     void startCall() {
@@ -92,15 +96,16 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         }
         ApiError statusError = context.getStatus().findSubmissionError();
         session.counters().recordReceivedEnvelopes(session.caller().memberIndex(), request.getEnvelopesCount());
-        ApiError connectionError = session.connection().findBadSignatureError();
-        for (int index = 0; index < request.getEnvelopesCount() && connectionError == null; index++) {
-            processEnvelope(request.getEnvelopes(index), statusError, request.getReportAcceptance());
-            connectionError = session.connection().findBadSignatureError();
+        reportsAcceptance = request.getReportAcceptance();
+        for (int index = 0; index < request.getEnvelopesCount(); index++) {
+            processEnvelope(request.getEnvelopes(index), statusError);
         }
+        submitChain(chain.takeEnvelopes());
+        ApiError connectionError = session.connection().findBadSignatureError();
         if (tryStartBacklogReport()) {
             unsentResponse.setHasBacklog(true);
         }
-        if (request.getReportAcceptance()
+        if (reportsAcceptance
                 || connectionError != null
                 || unsentResponse.getResultsCount() >= MAX_DELAYED_RESULT_COUNT) {
             sendResponse();
@@ -194,18 +199,37 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         }
     }
 
-    private void processEnvelope(ByteString encoded, @Nullable ApiError statusError, boolean reportsAcceptance) {
+    private void processEnvelope(ByteString encoded, @Nullable ApiError statusError) {
         Envelope envelope;
         try {
             envelope = Envelope.decode(ApiMessages.toBytes(encoded));
         } catch (MalformedException exception) {
+            submitChain(chain.takeEnvelopes());
             addRefusal(EnvelopeResult.newBuilder()
                     .setDisposition(EnvelopeResult.Disposition.REFUSED)
                     .setError(createMalformedError(exception))
                     .build());
             return;
         }
-        ApiError error = admitEnvelope(envelope, statusError);
+        ApiError error = findCallError(envelope, statusError);
+        boolean isFinal = false;
+        if (error == null && !envelope.getKind().isRegistration()) {
+            ClientState gateway = context.clients().getClient(session.getClientId());
+            isFinal = envelope.getEndSequence() <= gateway.lowestOpenSequence();
+            error = isFinal ? null : findGatewayError(envelope, gateway);
+        }
+        boolean needsQueue = error == null && !isFinal;
+        if (!needsQueue || !chain.canExtend(envelope)) {
+            submitChain(chain.takeEnvelopes());
+        }
+        if (needsQueue) {
+            chain.addEnvelope(envelope);
+        } else {
+            addResult(envelope, error);
+        }
+    }
+
+    private void addResult(Envelope envelope, @Nullable ApiError error) {
         if (error != null) {
             addRefusal(ApiMessages.createRejection(envelope, EnvelopeResult.Disposition.REFUSED, error));
         } else if (reportsAcceptance) {
@@ -213,8 +237,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         }
     }
 
-    /** Returns the reason for refusing, or null if the envelope is queued or already final. Cheap checks come first. */
-    private @Nullable ApiError admitEnvelope(Envelope envelope, @Nullable ApiError statusError) {
+    private @Nullable ApiError findCallError(Envelope envelope, @Nullable ApiError statusError) {
         try {
             envelope.checkLimits(context.genesis().parameters());
         } catch (MalformedException exception) {
@@ -227,36 +250,49 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
                             + " does not belong to the caller with role="
                             + session.caller().role());
         }
-        if (statusError != null) {
-            return statusError;
+        return statusError;
+    }
+
+    private @Nullable ApiError findGatewayError(Envelope envelope, ClientState gateway) {
+        if (gateway.isRevoked()) {
+            return session.createRevokedError();
         }
-        if (!envelope.getKind().isRegistration()) {
-            ClientState gateway = context.clients().getClient(session.getClientId());
-            long endSequence =
-                    envelope.getFirstSequence() + envelope.getPayloads().size();
-            if (endSequence <= gateway.lowestOpenSequence()) {
-                return null;
-            }
-            if (gateway.isRevoked()) {
-                return session.createRevokedError();
-            }
-            if (endSequence - gateway.lowestOpenSequence()
-                    > context.genesis().parameters().sequenceWindow()) {
-                return createGapError(ErrorCode.BEYOND_WINDOW, envelope);
-            }
+        long sequenceSpan = envelope.getEndSequence() - gateway.lowestOpenSequence();
+        return sequenceSpan > context.genesis().parameters().sequenceWindow()
+                ? createGapError(ErrorCode.BEYOND_WINDOW, envelope)
+                : null;
+    }
+
+    /** The queue checks the signature last, so a refusal for overload costs no check. */
+    private void submitChain(List<Envelope> envelopes) {
+        if (envelopes.isEmpty() || session.connection().findBadSignatureError() != null) {
+            return;
         }
         int memberIndex = session.caller().memberIndex();
+        OutcomeListener listener = envelopes.size() == 1
+                ? this
+                : (_, outcome) -> envelopes.forEach(envelope -> handleOutcome(envelope, outcome));
         AdmissionResult result = verificationBudget.hasRoom(memberIndex)
-                ? context.submissionQueue().submitEnvelope(envelope, memberIndex, this::verifyEnvelope, this)
+                ? context.submissionQueue()
+                        .submitEnvelope(Envelope.mergeEnvelopes(envelopes), memberIndex, this::verifyEnvelope, listener)
                 : AdmissionResult.OVERLOADED;
-        return switch (result) {
-            case ACCEPTED, DUPLICATE -> null;
-            case OVERLOADED -> Objects.requireNonNullElse(context.getStatus().findLagError(), OVERLOADED_ERROR);
-            case BAD_SIGNATURE -> {
-                session.connection().recordBadSignature();
-                yield createBadSignatureError();
+        if (result == AdmissionResult.BAD_SIGNATURE) {
+            session.connection().recordBadSignature();
+            if (envelopes.size() > 1) {
+                envelopes.forEach(envelope -> submitChain(List.of(envelope)));
+                return;
             }
+        }
+        ApiError error = switch (result) {
+            case ACCEPTED -> {
+                session.counters().recordMergedEnvelopes(envelopes.size() - 1);
+                yield null;
+            }
+            case DUPLICATE -> null;
+            case OVERLOADED -> Objects.requireNonNullElse(context.getStatus().findLagError(), OVERLOADED_ERROR);
+            case BAD_SIGNATURE -> createBadSignatureError();
         };
+        envelopes.forEach(envelope -> addResult(envelope, error));
     }
 
     private boolean verifyEnvelope(Envelope envelope) {

@@ -11,6 +11,7 @@ public final class TrafficCounters {
     private final Map<ErrorCode, LongAdder> refusalsByCode = new ConcurrentHashMap<>();
     private final Map<Integer, LongAdder> refusalsByMember = new ConcurrentHashMap<>();
     private final Map<Integer, LongAdder> envelopesByMember = new ConcurrentHashMap<>();
+    private final LongAdder mergedEnvelopeCount = new LongAdder();
 
     public long getRefusalCount(ErrorCode code) {
         return getCounter(refusalsByCode, code).sum();
@@ -22,6 +23,15 @@ public final class TrafficCounters {
 
     public long getReceivedEnvelopeCount(int memberIndex) {
         return getCounter(envelopesByMember, memberIndex).sum();
+    }
+
+    /** Accepted envelopes that the queue does not count, because they were merged into a later one. */
+    public long getMergedEnvelopeCount() {
+        return mergedEnvelopeCount.sum();
+    }
+
+    void recordMergedEnvelopes(int envelopeCount) {
+        mergedEnvelopeCount.add(envelopeCount);
     }
 
     void recordRefusal(int memberIndex, ApiError error) {

@@ -6,6 +6,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ResourceKind;
 import org.nauset.validator.api.ServiceStatus;
+import org.nauset.validator.api.TrafficCounters;
 import org.nauset.validator.api.fairness.Account;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.nauset.validator.submission.SubmissionStatistics;
@@ -44,7 +45,7 @@ public final class ServiceMetrics {
                         code.name().toLowerCase(Locale.ROOT));
             }
         }
-        registerSubmissions(metrics, submissions::getStatistics);
+        registerSubmissions(metrics, submissions::getStatistics, server.getCounters());
         metrics.addGauge(
                 "disk_stored_bytes", "Size of the log.", () -> status.get().storedBytes());
         metrics.addGauge(
@@ -100,11 +101,12 @@ public final class ServiceMetrics {
         }
     }
 
-    private static void registerSubmissions(MetricRegistry metrics, Supplier<SubmissionStatistics> statistics) {
+    private static void registerSubmissions(
+            MetricRegistry metrics, Supplier<SubmissionStatistics> statistics, TrafficCounters counters) {
         metrics.addCounter(
                 "envelopes_accepted",
                 "Envelopes accepted from gateways.",
-                () -> statistics.get().acceptedCount());
+                () -> statistics.get().acceptedCount() + counters.getMergedEnvelopeCount());
         metrics.addCounter(
                 "envelopes_duplicate",
                 "Envelopes that were already accepted.",

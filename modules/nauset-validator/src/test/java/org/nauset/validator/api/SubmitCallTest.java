@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
@@ -215,6 +216,37 @@ final class SubmitCallTest {
     }
 
     @Test
+    void checksOneSignatureForAChainAndReportsEachOfItsEnvelopes() throws Exception {
+        var stream = openStream(gateway);
+
+        assertThat(submitEnvelopes(stream, signChain(gateway.key())))
+                .extracting(EnvelopeResult::getDisposition)
+                .isEqualTo(Collections.nCopies(3, EnvelopeResult.Disposition.ACCEPTED));
+
+        assertThat(fixture.ledger.signatureCheckCount).hasValue(1);
+        List<Envelope> queued = fixture.queue.takeEnvelopes(new FakeAncestry());
+        assertThat(queued).extracting(Envelope::getEndSequence).containsExactly(3L);
+        assertThat(fixture.ledger.verifyEnvelope(
+                        Envelope.decode(queued.getFirst().getEncoded())))
+                .isTrue();
+        fixture.queue.completeEnvelopes(queued, List.of(EnvelopeOutcome.BEYOND_WINDOW));
+        assertThat(stream.takeResponse().getResultsList())
+                .extracting(EnvelopeResult::getFirstSequence)
+                .containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void refusesOnlyTheBadlySignedEndOfAChain() throws Exception {
+        assertThat(submitEnvelopes(openStream(gateway), signChain(READER.key())))
+                .extracting(result -> result.getError().getCode())
+                .containsExactly(
+                        ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.BAD_SIGNATURE);
+        assertThat(fixture.queue.takeEnvelopes(new FakeAncestry()))
+                .extracting(Envelope::getEndSequence)
+                .containsExactly(1L, 2L);
+    }
+
+    @Test
     void memberSubmitsOnlyItsOwnRegistrations() throws Exception {
         Bytes revocation = Envelope.signRegistration(
                         ApiFixture.SIGNING_CONTEXT,
@@ -254,6 +286,13 @@ final class SubmitCallTest {
                         .addAllEnvelopes(Collections.nCopies(ApiMessages.MAX_REQUEST_ENVELOPES + 1, ByteString.EMPTY))
                         .build());
         assertThat(stream.waitForError().getMessage()).contains("envelopeCount=1025");
+    }
+
+    private Bytes[] signChain(SigningKey lastKey) {
+        Envelope first = gateway.signInstruction(0, 10);
+        Envelope second = first.signContinuation(ApiFixture.SIGNING_CONTEXT, gateway.key(), List.of(Bytes.EMPTY));
+        Envelope third = second.signContinuation(ApiFixture.SIGNING_CONTEXT, lastKey, List.of(Bytes.EMPTY));
+        return new Bytes[] {first.getEncoded(), second.getEncoded(), third.getEncoded()};
     }
 
     private Bytes signWithWrongKey(int sequence) {

@@ -9,7 +9,11 @@ from pathlib import Path
 
 from reduction import Violations
 
-LYING_ACTIONS = set("fork fork_bomb withhold split_votes censor forge bad_shares false_response flood".split())
+FORKING_ACTIONS = {"fork", "fork_bomb", "staggered_fork"}
+LYING_ACTIONS = FORKING_ACTIONS | set(
+    """withhold split_votes censor forge bad_shares false_response flood silent_relay censor_gateways censor_sequences
+    slow_service false_refusal withhold_receipts forged_copies unordered_copies alternate_enrolments""".split()
+)
 STOPPING_ACTIONS = set("kill pause power_loss disk_wipe disk_rollback".split())
 OUTAGE_ACTIONS = STOPPING_ACTIONS | {"disk_full", "partition", "one_way_partition"}
 MAX_P99_MILLIS = 3000
@@ -31,6 +35,7 @@ PROMISE_BY_RULE = {
     "gapless_order": 3,
     "at_most_once": 3,
     "latency": 4,
+    "reader_lag": 4,
     "explicit_outcome": 5,
     "bounded_heap": 6,
     "muting": 7,
@@ -101,7 +106,7 @@ def check_receipts(shards, order_name, order, violations):
 
 
 def check_completeness(scenario, shards, orders, violations):
-    missing_validators = select_expected_validators(scenario) - {order["validator_index"] for order in orders.values()}
+    missing_validators = select_expected_validators(scenario) - {order["source_index"] for order in orders.values()}
     if missing_validators or not orders:
         violations.add_violation("complete_record", f"validators={sorted(missing_validators)} have no order record")
     settings = {(record["cluster_id"], record["stride"]) for record in (shards | orders).values()}
@@ -175,6 +180,36 @@ def check_latency(scenario, shards, checks_latency, violations):
     }
 
 
+def check_readers(scenario, shards, readers, checks_latency, violations):
+    """Returns the longest time from a block's first receipt to its arrival at a reader that is not late."""
+    reader_count = scenario.get("reader_count", 0)
+    if len(readers) != reader_count + len(scenario.get("late_readers", [])):
+        violations.add_violation("complete_record", f"only readers={sorted(readers)} have a record")
+    quorum_seconds = set(select_quorum_seconds(scenario))
+    lags = [
+        (reader["arrival_millis"].get(height, reader["stop_millis"]) - receipt_millis, name, height)
+        for name, reader in readers.items()
+        if reader["source_index"] < reader_count
+        for shard in shards.values()
+        for height, receipt_millis in shard["receipt_millis"].items()
+        if receipt_millis // 1000 in quorum_seconds
+    ]
+    if not lags:
+        return None
+    lag_millis, name, height = max(lags)
+    if checks_latency and lag_millis > MAX_P99_MILLIS:
+        message = f"{name} lacked height={height} for {lag_millis} ms; expected at most {MAX_P99_MILLIS}"
+        violations.add_violation("reader_lag", message)
+    return lag_millis
+
+
+def check_other_clients(scenario, orders, violations):
+    """Only a liar that enrols gateways adds entries of clients that the genesis does not list."""
+    for name, order in orders.items():
+        if members := set(order["other_client_members"]) - select_validators(scenario, {"alternate_enrolments"}):
+            violations.add_violation("authentic_entry", f"{name} has unknown gateways of members={sorted(members)}")
+
+
 def is_voting_with_all_blocks(row):
     return (
         row["phase"] == "active"
@@ -197,7 +232,7 @@ def check_samples(scenario, samples_by_validator, violations):
     liars = select_validators(scenario, LYING_ACTIONS)
     rows = [row for index, samples in samples_by_validator.items() if index not in liars for row in samples]
     muted = {int(index) for row in rows for index in row["muted_validators"].split()}
-    forkers = select_validators(scenario, {"fork", "fork_bomb"})
+    forkers = select_validators(scenario, FORKING_ACTIONS)
     if muted - liars:
         violations.add_violation("muting", f"muted={sorted(muted)}; expected only liars={sorted(liars)}")
     for validator_index in sorted(select_expected_validators(scenario)):
@@ -214,11 +249,14 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
     for name, record in records.items():
         for rule, details in record["violations"].items():
             violations.add_violation(rule, f"{name}: {details['examples'][0]}", details["count"])
-    orders = {name: record for name, record in records.items() if "validator_index" in record}
-    shards = {name: record for name, record in records.items() if name not in orders}
+    shards, orders, readers = (
+        {name: record for name, record in records.items() if record["type"] == record_type}
+        for record_type in ("gateways", "order", "reader")
+    )
+    check_other_clients(scenario, orders | readers, violations)
     check_completeness(scenario, shards, orders, violations)
     for name, order in orders.items():
-        if order["validator_index"] in select_expected_validators(scenario):
+        if order["source_index"] in select_expected_validators(scenario):
             check_receipts(shards, name, order, violations)
     muted_validators, heap_bytes = check_samples(scenario, samples_by_validator, violations)
     return {
@@ -231,6 +269,7 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         "rehashed_entry_count": sum(order["whole_entry_count"] for order in orders.values()),
         "signature_count": check_signatures(records, violations),
         **check_latency(scenario, shards, checks_latency, violations),
+        "max_reader_lag_ms": check_readers(scenario, shards, readers, checks_latency, violations),
         "muted_validators": muted_validators,
         "max_heap_bytes": heap_bytes,
         "violations": {rule: {"promise": PROMISE_BY_RULE[rule]} | found for rule, found in violations.rules.items()},

@@ -2,7 +2,7 @@
 
 import random
 
-from comparison import LYING_ACTIONS
+from comparison import FORKING_ACTIONS, LYING_ACTIONS
 
 DURATION_SECONDS = 30
 DISK_LOSS_ACTIONS = ["disk_wipe", "disk_rollback"]
@@ -31,7 +31,11 @@ def generate_scenario(seed):
         if generator.random() < 1 / 3:
             faults.append(draw_fault(generator.choice(DISK_LOSS_ACTIONS), [validator_index]))
         else:
-            for action in generator.sample(sorted(LYING_ACTIONS), generator.randint(1, 3)):
+            actions = set(generator.sample(sorted(LYING_ACTIONS), generator.randint(1, 3)))
+            if actions & FORKING_ACTIONS:
+                # It sends only one variant of each unit, so there might be no fork to prove.
+                actions.discard("unordered_copies")
+            for action in sorted(actions):
                 faults.append({"action": action, "at_seconds": 0, "validators": [validator_index]})
     for action in generator.choices(TEMPORARY_ACTIONS, k=TEMPORARY_FAULT_COUNT):
         max_count = validator_count - 1 if "partition" in action else validator_count
@@ -41,6 +45,7 @@ def generate_scenario(seed):
         "seed": seed,
         "validator_count": validator_count,
         "gateway_count": 100,
+        "reader_count": 2,
         "network": {"profile": generator.choice(["none", "atlantic"])},
         "parameters": {"gc_depth": generator.choice([20, 100]), "snapshot_interval": generator.choice([10, 50])},
         "load": {

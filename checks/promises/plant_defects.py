@@ -10,8 +10,11 @@ from reduction import parse_leaf, reduce_lines
 
 # Field indexes, counting the line type.
 RECEIPT_GATEWAY, RECEIPT_DIGEST, RECEIPT_PATH = 2, 10, 11
-ENTRY_POSITION, ENTRY_PAYLOAD = 1, 7
+ENTRY_POSITION, ENTRY_CLIENT, ENTRY_PAYLOAD = 1, 4, 7
 SUBMIT_PAYLOAD = 4
+TIME = 1
+
+PLANTED_DELAY_MICROS = 60_000_000
 
 
 def find_rows(rows, line_type):
@@ -102,6 +105,24 @@ def replace_signatures(rows):
         rows[index][1] = b64encode(b64decode(rows[index][1])[: wire.HEADER_FORMAT.size] + signature).decode()
 
 
+def swap_blocks(rows):
+    first, second, third = find_rows(rows, "block")[5:8]
+    rows[first:third] = rows[second:third] + rows[first:second]
+
+
+def add_unknown_client(rows):
+    rows.insert(-1, rows[-2][:ENTRY_CLIENT] + [flip_last_bit(rows[-2][ENTRY_CLIENT])] + rows[-2][ENTRY_CLIENT + 1 :])
+
+
+def delay_rows(line_type):
+    def plant_defect(rows):
+        for row in rows:
+            if row[0] == line_type:
+                row[TIME] = str(int(row[TIME]) + PLANTED_DELAY_MICROS)
+
+    return plant_defect
+
+
 # Name, record type, change, and the rules that must all report it.
 DEFECTS = [
     ("swapped entries", "order", swap_entries, {"merkle_proof", "durable_receipt"}),
@@ -121,6 +142,12 @@ DEFECTS = [
     ("forged path", "gateways", alter_field("receipt", RECEIPT_PATH), {"merkle_proof"}),
     ("payload never sent", "gateways", alter_field("submit", SUBMIT_PAYLOAD), {"authentic_entry"}),
     ("sequence never sent", "gateways", delete_row("submit"), {"authentic_entry"}),
+    ("unknown client", "order", add_unknown_client, {"authentic_entry"}),
+    ("late receipts", "gateways", delay_rows("receipt"), {"latency"}),
+    ("late reader", "reader", delay_rows("time"), {"reader_lag"}),
+    ("block that a reader skipped", "reader", delete_block, {"gapless_order"}),
+    ("blocks that a reader swapped", "reader", swap_blocks, {"gapless_order"}),
+    ("entry forged for a reader", "reader", alter_field("entry", ENTRY_PAYLOAD), {"merkle_proof"}),
 ]
 
 
@@ -141,7 +168,7 @@ def check_planted_defects(directory):
         if "checkpoint_signature" not in expected_rules:
             # Signatures are the slow part of a comparison.
             changed_records = {name: record | {"checkpoints": []} for name, record in changed_records.items()}
-        rules = set(compare_records(scenario, changed_records, samples, checks_latency=False)["violations"])
+        rules = set(compare_records(scenario, changed_records, samples, checks_latency=True)["violations"])
         if not expected_rules <= rules:
             violations[defect_name] = f"rules={sorted(rules)} report it; expected {sorted(expected_rules)}"
     return {"defect_count": len(DEFECTS), "violations": violations}

@@ -74,7 +74,7 @@ class ClientStream:
 
 
 class Reducer:
-    """What both kinds of record share. A line of type T is passed to read_T."""
+    """What all kinds of record share. A line of type T is passed to read_T."""
 
     def __init__(self, genesis, stride):
         self.genesis = genesis
@@ -127,6 +127,8 @@ class GatewayReducer(Reducer):
         self.submission_count = 0
         # By the second of the scheduled send: receipt count by latency bucket.
         self.latencies = defaultdict(Counter)
+        # By height: the arrival of the first receipt.
+        self.receipt_millis = {}
 
     def read_start(self, _time_micros, gateway_index):
         self.get_stream(int(gateway_index))
@@ -154,9 +156,9 @@ class GatewayReducer(Reducer):
         leaf = parse_leaf(fields[:6], b64decode(fields[6]))
         leaf_digest = wire.compute_leaf_digest(leaf)
         subject = f"gateway={gateway_index} sequence={leaf.sequence} position={leaf.position}"
-        if not wire.is_path_valid(
-            leaf_digest, leaf.position, b64decode(fields[7]), self.headers[int(checkpoint_index)]
-        ):
+        header = self.headers[int(checkpoint_index)]
+        self.receipt_millis.setdefault(header.height, int(time_micros) // 1000)
+        if not wire.is_path_valid(leaf_digest, leaf.position, b64decode(fields[7]), header):
             self.violations.add_violation("merkle_proof", f"{subject} is not in its checkpoint's block")
         self.get_stream(gateway_index).append_leaf(leaf.position, leaf.ordinal, leaf.sequence, leaf_digest)
         scheduled_micros, payload_digest = self.open_submissions[gateway_index].pop(leaf.sequence, (None, None))
@@ -182,17 +184,21 @@ class GatewayReducer(Reducer):
             "refusal_counts_by_second": self.refusal_counts_by_second,
             "refused_members": sorted(self.refused_members),
             "latencies": self.latencies,
+            "receipt_millis": self.receipt_millis,
         }
 
 
 class OrderReducer(Reducer):
-    def __init__(self, genesis, stride, validator_index):
+    def __init__(self, genesis, stride, source_index):
         super().__init__(genesis, stride)
-        self.validator_index = validator_index
+        self.source_index = source_index
         self.gateway_indexes = {client_id: index for index, (client_id, _) in self.gateways.items()}
         # For each checkpoint, its recorded entries as (leaf, leaf digest, payload size).
         self.block_entries = []
         self.whole_entry_count = 0
+        self.all_gateway_ids = {
+            wire.compute_client_id(client) for client in genesis["initial_clients"] if client["role"] == "gateway"
+        }
 
     def read_block(self, text):
         self.checkpoints.append(b64decode(text))
@@ -230,31 +236,54 @@ class OrderReducer(Reducer):
 
     def create_summary(self):
         previous_checkpoint = None
+        other_client_members = set()
         # A checkpoint starts with its big-endian height.
         for checkpoint, entries in sorted(zip(self.checkpoints, self.block_entries), key=lambda block: block[0]):
             header = wire.decode_header(checkpoint)
             self.check_link(previous_checkpoint, header)
             previous_checkpoint = checkpoint
-            if header.height % self.stride == self.validator_index % self.stride:
+            if header.height % self.stride == self.source_index % self.stride:
                 self.check_whole_block(header, entries)
             for leaf, leaf_digest, _ in entries:
                 if leaf.client_id in self.gateway_indexes:
                     stream = self.get_stream(self.gateway_indexes[leaf.client_id])
                     stream.append_leaf(leaf.position, leaf.ordinal, leaf.sequence, leaf_digest)
-                elif self.stride == 1:
-                    self.violations.add_violation("authentic_entry", f"position={leaf.position} has an unknown gateway")
+                elif leaf.client_id not in self.all_gateway_ids:
+                    other_client_members.add(leaf.member_index)
         return super().create_summary() | {
-            "validator_index": self.validator_index,
+            "source_index": self.source_index,
             "whole_entry_count": self.whole_entry_count,
             "sampled_gateway_count": len(self.gateways),
+            "other_client_members": sorted(other_client_members),
         }
+
+
+class ReaderReducer(OrderReducer):
+    def __init__(self, genesis, stride, reader_index):
+        super().__init__(genesis, stride, reader_index)
+        self.time_millis = 0
+        self.arrival_millis = {}
+
+    def read_time(self, time_micros):
+        self.time_millis = int(time_micros) // 1000
+
+    def read_block(self, text):
+        """Unlike a validator's record, a reader's must have the blocks in order."""
+        header = wire.decode_header(b64decode(text))
+        self.check_link(self.checkpoints[-1] if self.checkpoints else None, header)
+        self.arrival_millis[header.height] = self.time_millis
+        super().read_block(text)
+
+    def create_summary(self):
+        return super().create_summary() | {"arrival_millis": self.arrival_millis, "stop_millis": self.time_millis}
 
 
 def reduce_lines(lines, genesis):
     """Returns the reduced form of a record's lines, as plain JSON values."""
     rows = (line.rstrip("\n").split(" ") for line in lines)
     record_type, *arguments = next(rows)
-    reducer = {"gateways": GatewayReducer, "order": OrderReducer}[record_type](genesis, *map(int, arguments))
+    reducer_class = {"gateways": GatewayReducer, "order": OrderReducer, "reader": ReaderReducer}[record_type]
+    reducer = reducer_class(genesis, *map(int, arguments))
     for line_type, *fields in rows:
         getattr(reducer, "read_" + line_type)(*fields)
-    return json.loads(json.dumps(reducer.create_summary()))
+    return json.loads(json.dumps(reducer.create_summary() | {"type": record_type}))

@@ -28,7 +28,8 @@ final class ResultCollector {
         this.setup = supervisor.getSetup();
         this.cluster = cluster;
         orderRecord = recordStride > 0 && isHonest()
-                ? new OrderRecord(setup.outputDirectory(), setup.validatorIndex(), cluster.genesis(), recordStride)
+                ? OrderRecord.createForValidator(
+                        setup.outputDirectory(), setup.validatorIndex(), cluster.genesis(), recordStride)
                 : null;
         if (isHonest() && setup.scenario().validatorSettings().containsKey("retention_bytes")) {
             getReader().startFollowing();

@@ -24,6 +24,7 @@ import org.nauset.lab.history.OrderReader;
 import org.nauset.lab.history.RunOptions;
 import org.nauset.lab.history.ShardHistory;
 import org.nauset.lab.recording.GatewayRecord;
+import org.nauset.lab.recording.OrderRecord;
 import org.nauset.lab.recording.RecordOptions;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.NetworkAddress;
@@ -94,7 +95,13 @@ public final class LoadCommand implements Callable<Integer> {
                         plan.getGatewayIndexes(),
                         scenario.clientSettings().gatewaysPerContext())) {
             LoadShard shard = new LoadShard(scenario, plan, cluster, contexts, gatewayRecord);
-            ShardHistory history = shard.runLoad(connectAndAwaitStart(shard), options.getResultsDirectory());
+            ShardHistory history = shard.runLoad(
+                    connectAndAwaitStart(shard),
+                    options.getResultsDirectory(),
+                    readerIndex -> stride == 0
+                            ? null
+                            : OrderRecord.createForReader(
+                                    options.getResultsDirectory(), readerIndex, cluster.genesis(), stride));
             if (history.gateways().stream()
                     .allMatch(gateway -> gateway.unfinished().isEmpty())) {
                 return 0;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
@@ -15,6 +16,7 @@ import org.nauset.lab.history.EntryHashes;
 import org.nauset.lab.history.OrderDigest;
 import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.ViolationLog;
+import org.nauset.lab.recording.OrderRecord;
 import org.nauset.lab.scenario.Reader;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.api.CallerRole;
@@ -51,10 +53,15 @@ final class ReaderApplication {
                 PreparedCluster.deriveReaderSeed(cluster.getReaderSeed(), readerIndex));
     }
 
-    /** Returns after {@link #stopReading}, or after an error of the client library, which is a violation. */
-    ReaderHistory readOrder() {
+    /**
+     * Returns after {@link #stopReading}, or after an error of the client library, which is a violation.
+     *
+     * @param orderRecord null unless the run is recorded; this method closes it
+     */
+    ReaderHistory readOrder(@Nullable OrderRecord orderRecord) {
         environment.clock().sleepUntil(startMicros);
-        try (ClientContext context = environment.contexts().openReaderContext(settings.validators());
+        try (orderRecord;
+                ClientContext context = environment.contexts().openReaderContext(settings.validators());
                 EntryReader reader = settings.validators().size() == 1
                         ? EntryReader.openPinned(
                                 context, credentials, 0, settings.validators().getFirst())
@@ -62,8 +69,11 @@ final class ReaderApplication {
             while (!isStopped) {
                 EntryBlock block = reader.readBlock(POLL_INTERVAL);
                 if (block != null) {
-                    recordBlock(block);
+                    recordBlock(block, orderRecord);
                 }
+            }
+            if (orderRecord != null) {
+                orderRecord.writeTime(environment.clock().getMicros());
             }
         } catch (ClientException exception) {
             violations.addViolation("reader=%d failed at position=%d: %s", readerIndex, nextPosition.get(), exception);
@@ -81,6 +91,10 @@ final class ReaderApplication {
                 violations.getViolations());
     }
 
+    int getIndex() {
+        return readerIndex;
+    }
+
     boolean isReadingBefore(long endPosition) {
         return !isStopped && nextPosition.get() < endPosition;
     }
@@ -89,8 +103,13 @@ final class ReaderApplication {
         isStopped = true;
     }
 
-    private void recordBlock(EntryBlock block) {
-        arrivalMillis.add(environment.clock().getMicros() / 1000);
+    private void recordBlock(EntryBlock block, @Nullable OrderRecord orderRecord) {
+        long nowMicros = environment.clock().getMicros();
+        arrivalMillis.add(nowMicros / 1000);
+        if (orderRecord != null) {
+            orderRecord.writeTime(nowMicros);
+            orderRecord.writeBlock(block);
+        }
         List<Entry> entries = block.entries();
         long expectedPosition = nextPosition.getAndAdd(entries.size());
         if (entries.getFirst().position() != expectedPosition) {

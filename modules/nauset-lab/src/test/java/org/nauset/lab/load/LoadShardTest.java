@@ -108,7 +108,7 @@ class LoadShardTest {
             assertThat(shard.connectGateways(Instant.now().plus(TIMEOUT))).isZero();
             waitUntil(() -> validators.stream()
                     .allMatch(validator -> validator.getStatus().core().certifiedHeight() > 0));
-            ShardHistory history = shard.runLoad(System.currentTimeMillis(), resultsDirectory);
+            ShardHistory history = shard.runLoad(System.currentTimeMillis(), resultsDirectory, _ -> null);
             receiptCount = history.gateways().stream()
                     .mapToLong(GatewayHistory::receiptCount)
                     .sum();

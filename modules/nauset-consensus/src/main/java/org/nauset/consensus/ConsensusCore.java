@@ -225,6 +225,11 @@ public final class ConsensusCore {
 
     /** Does the work that the input so far allows. Returns the monotonic time by which to call it again. */
     public long runStep() {
+        if (ports.store().isFull()) {
+            // No block is certified now, and retention still has to follow the peers.
+            ports.store().setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
+        }
+        ports.store().runMaintenance(context.getNowMillis());
         chain.certifyBlocks();
         long deadlineMillis = Math.min(synchronizer.runStep(), alertSender.sendAlertsIfDue());
         if (context.getNowMillis() >= pendingRetryMillis) {
@@ -235,7 +240,7 @@ public final class ConsensusCore {
         if (canCreateUnit()) {
             deadlineMillis = Math.min(deadlineMillis, creator.createUnitIfDue());
         }
-        if (synchronizer.shouldFetchUnits()) {
+        if (synchronizer.shouldFetchUnits() && !ports.store().isFull()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
         }
         if (synchronizer.shouldDecide()) {
@@ -292,6 +297,7 @@ public final class ConsensusCore {
         // While deciding pauses for memory, the quorum round is about the height that it would have reached.
         long reachedHeight = chain.isAtMemoryLimit() ? graph.getQuorumRound() : chain.getDecidedHeight();
         return recovery.canSign()
+                && !ports.store().isFull()
                 && !verification.isBacklogged()
                 && !chain.isBacklogged()
                 && reachedHeight

@@ -18,6 +18,8 @@ import org.nauset.storage.TestLedger;
 import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
+import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoredRecord;
@@ -83,8 +85,13 @@ class StoreFuzzTest {
                 fixture.replayUnits(1);
                 for (long height = 1; height <= ROUND_COUNT; height++) {
                     if (editKind != EditKind.VALID_CHECKSUM) {
-                        // Damage that raises no exception must change no answer.
-                        LEDGER.assertStored(fixture.getArchive(), height);
+                        // Damage may remove a block, which must then be reported as missing. It changes no answer.
+                        if (fixture.getArchive().readBlock(height) == null
+                                && fixture.getArchive().findMissingHeight(height) == height) {
+                            LEDGER.assertAbsent(fixture.getArchive(), height);
+                        } else {
+                            LEDGER.assertStored(fixture.getArchive(), height);
+                        }
                     } else {
                         queryBlock(fixture.getArchive(), LEDGER.getBlock(height));
                     }
@@ -104,7 +111,11 @@ class StoreFuzzTest {
 
     private static EditKind applyEdit(SimulatedDisk disk, FileKind fileKind, byte[] input) throws IOException {
         ByteReader edit = new ByteReader(Bytes.wrap(input));
-        List<Long> numbers = List.copyOf(fileKind.listNumbers(disk));
+        List<Long> numbers = FileListing.listRoot(disk)
+                .getNumbers(fileKind)
+                .streamValues()
+                .boxed()
+                .toList();
         long number = numbers.get(edit.readUnsignedByte() % numbers.size());
         EditKind editKind = List.of(EditKind.values()).get(edit.readUnsignedByte() % EditKind.values().length);
         try (DiskFile file = disk.openForWriting(fileKind.formatName(number))) {
@@ -118,7 +129,11 @@ class StoreFuzzTest {
                 case TRUNCATION -> file.truncate(offset);
                 case VALID_CHECKSUM ->
                     writeValidRecords(
-                            file, new StoreFiles(disk, TestLedger.GENESIS, 0), fileKind, number, Bytes.wrap(content));
+                            file,
+                            LogDirectory.read(disk, TestLedger.GENESIS, 0).files(),
+                            fileKind,
+                            number,
+                            Bytes.wrap(content));
             }
         }
         return editKind;

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.HistoryGaps;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.port.ValidatorStore.EntrySource;
 import org.nauset.consensus.port.ValidatorStore.LoggedUnit;
@@ -20,99 +22,131 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.storage.disk.Disk;
-import org.nauset.storage.file.DamageException;
-import org.nauset.storage.file.FileKind;
+import org.nauset.storage.disk.SpaceCheckedDisk;
 import org.nauset.storage.file.Locations;
+import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.file.StoredRecord;
-import org.nauset.storage.index.Catalog;
+import org.nauset.storage.history.Archive;
+import org.nauset.storage.history.DataBlocks;
+import org.nauset.storage.history.History;
+import org.nauset.storage.history.HistoryStatus;
+import org.nauset.storage.history.IntegrityTracker;
+import org.nauset.storage.index.LogBlocks;
 import org.nauset.storage.log.BlockRecords;
+import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.LogCursor;
 import org.nauset.storage.log.LogState;
 import org.nauset.storage.log.LogWriter;
+import org.nauset.storage.log.ReplayWindow;
 import org.nauset.storage.log.RetainedRange;
 import org.nauset.storage.log.SegmentFormat;
 import org.nauset.storage.log.UnitRecords;
 import org.nauset.storage.recovery.LogRecovery;
 import org.nauset.storage.snapshot.SnapshotFiles;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The validator's durable state in one directory; docs/storage.md describes its files and its recovery. The store has no
- * threads, clock or randomness of its own.
+ * The validator's durable state; docs/storage.md describes its files and its recovery. The store has no threads, clock or
+ * randomness of its own.
  *
  * <p>One exception to the write order keeps snapshots off the latency path: a snapshot that the previous one and the
  * stored blocks reproduce may become durable after later records.
  */
 public final class LogStore implements ValidatorStore, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
-
     /** With tiny payloads or none, these bound a segment's index in memory: about 5 MB of postings and 2.5 MB of rows. */
     private static final int MAX_SEGMENT_ENTRY_COUNT = 1 << 20;
 
     private static final int MAX_SEGMENT_BLOCK_COUNT = 1 << 14;
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
 
     private final StoreSettings settings;
     private final StoreFiles files;
     private final StoreTasks tasks;
-    private final Closeable locks;
-    private final Catalog catalog;
+    private final Closeable lock;
+    private final LogBlocks logBlocks;
+    private final SnapshotFiles snapshots;
+    private final ReplayWindow replayWindow;
+    private final DiskSpace diskSpace;
+    private final History history;
+    private final StoredBlocks storedBlocks;
     private final LogWriter log;
-    private final LogArchive archive;
-    private final SegmentRemover segmentRemover;
 
+    /** As last appended to the log, except for later safety records. */
     private LogState state;
+
     private long rollLocation;
     private long segmentEntryCount;
     private int segmentBlockCount;
+
+    /** The height that the newest snapshot and the blocks after it reach, unless they have been damaged since. */
+    private long reachedHeight;
+
     private long savedSnapshotHeight;
     private volatile long durableSnapshotHeight;
-    private volatile long freeDiskBytes;
+    private long maintenanceMillis = Long.MIN_VALUE;
 
-    private LogStore(StoreSettings settings, StoreFiles files, StoreTasks tasks, Closeable locks) throws IOException {
+    private LogStore(Disk disk, StoreSettings settings, StoreTasks tasks, Closeable lock) throws IOException {
         this.settings = settings;
-        this.files = files;
         this.tasks = tasks;
-        this.locks = locks;
-        LogRecovery.RecoveredLog recovered = LogRecovery.recoverLog(files, findLastArchivedSegment(settings) + 1);
-        catalog = recovered.catalog();
+        this.lock = lock;
+        LogDirectory directory =
+                LogDirectory.read(new SpaceCheckedDisk(disk), settings.genesis(), settings.validatorIndex());
+        files = directory.files();
+        IntegrityTracker integrity = new IntegrityTracker(disk);
+        logBlocks = new LogBlocks(files, integrity::recordLoss);
+        snapshots = new SnapshotFiles(directory);
+        LogRecovery.RecoveredLog recovered = LogRecovery.recoverLog(directory, logBlocks, snapshots);
         state = recovered.state();
-        savedSnapshotHeight = state.requiredHeight();
+        reachedHeight = state.requiredHeight();
+        savedSnapshotHeight =
+                recovered.snapshot() == null ? 0 : recovered.snapshot().getHeight();
         durableSnapshotHeight = savedSnapshotHeight;
-        freeDiskBytes = files.getDisk().getFreeBytes();
         rollLocation = recovered.endLocation() + settings.segmentBytes();
-        segmentRemover = new SegmentRemover(files, tasks, settings.archiveDisk());
+        replayWindow = new ReplayWindow(state.replayLocation(), recovered.maxUnitRound());
+        diskSpace = new DiskSpace(disk, tasks, settings.getReserveBytes());
+        BlockCache cache = new BlockCache(settings.blockCacheBytes());
+        history = new History(
+                settings, tasks, new History.RecoveredData(directory, logBlocks, integrity, state), cache::findBlock);
+        storedBlocks = new StoredBlocks(tasks, logBlocks, history, cache);
+        storedBlocks.setNewestSnapshot(recovered.snapshot());
         log = new LogWriter(files, tasks, recovered.endLocation());
-        archive = new LogArchive(files, tasks, log, recovered, settings.blockCacheBytes());
+        logBlocks.attachWriter(log);
     }
 
     /**
-     * Locks and recovers the directory on the calling thread.
+     * Locks and recovers the data directory on the calling thread. It does not touch the archive.
      *
-     * @throws StorageException if it cannot be used, after reporting that to the fatal-error handler; if the cause is
-     *     damage, the next call repairs it
+     * @throws StorageException if the directory cannot be used, after reporting that to the fatal-error handler
      */
     public static LogStore open(Disk disk, StoreSettings settings, StoreExecutors executors) {
-        StoreFiles files = new StoreFiles(disk, settings.genesis(), settings.validatorIndex());
-        StoreTasks tasks = new StoreTasks(files, executors);
-        Closer locks = Closer.create();
+        StoreTasks tasks = new StoreTasks(disk, executors);
+        Closer closer = Closer.create();
         try {
-            LogStore store = tasks.runQuery(() -> {
-                locks.register(disk.acquireLock());
-                if (settings.archiveDisk() != null) {
-                    locks.register(settings.archiveDisk().acquireLock());
-                }
-                return new LogStore(settings, files, tasks, locks);
-            });
-            store.startBackgroundWork();
+            LogStore store =
+                    tasks.runQuery(() -> new LogStore(disk, settings, tasks, closer.register(disk.acquireLock())));
+            long nextSegment = Locations.getSegment(store.log.getEndLocation()) + 1;
+            tasks.submitBackground(() -> store.log.prepareSegment(nextSegment));
             return store;
         } catch (RuntimeException exception) {
-            tasks.closeWith(locks::close);
+            tasks.closeWith(closer::close);
             throw exception;
+        }
+    }
+
+    /**
+     * Marks the archive disk of settings as an archive, unless it is one. A running store then starts to fill it.
+     *
+     * @throws StorageException if the directory cannot be written, or is the archive of another cluster
+     */
+    public static void initializeArchive(StoreSettings settings) {
+        try {
+            Archive.initializeArchive(settings);
+        } catch (IOException exception) {
+            throw new StorageException(
+                    "cannot initialize archive_directory=" + settings.archiveDisk() + ": " + exception, exception);
         }
     }
 
@@ -128,12 +162,21 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
                 RecordType.SAFETY,
                 2 * Integer.BYTES + key.length() + value.getLength(),
                 writer -> LogState.writeSafetyRecord(key, value, writer));
-        updateCatalog(0);
+        updateSegment(0);
+    }
+
+    @Override
+    public void replayBlocks(Consumer<CertifiedBlock> consumer) {
+        for (long height : LongRanges.of(savedSnapshotHeight + 1, reachedHeight)) {
+            consumer.accept(tasks.runQuery(() -> readReplayBlock(height)));
+        }
     }
 
     @Override
     public void replayUnits(long lowestRound, Consumer<LoggedUnit> consumer) {
-        for (Catalog.SegmentExtent segment : catalog.findUnitSegments(state.firstReplaySegment(), lowestRound)) {
+        LongRanges segments =
+                LongRanges.of(Locations.getSegment(state.replayLocation()), Locations.getSegment(log.getEndLocation()));
+        for (long segment : segments.subtract(state.droppedSegments())) {
             // All units are read first, so that an exception from consumer is not taken for a failure of the store.
             tasks.runQuery(() -> readSegmentUnits(segment, lowestRound)).forEach(consumer);
         }
@@ -143,7 +186,8 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     public long appendUnit(Unit unit, List<UnitReference> parentHints) {
         rollSegmentIfFull();
         long location = UnitRecords.appendUnit(log, unit, parentHints);
-        updateCatalog(unit.getHeader().round());
+        replayWindow.addUnit(unit.getHeader().round());
+        updateSegment(unit.getHeader().round());
         return location;
     }
 
@@ -158,21 +202,30 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
 
     @Override
     public void appendBuiltBlock(CertifiedBlock block, List<EntrySource> sources) {
-        if (catalog.isMissing(block.getHeight())) {
-            rollSegmentIfFull();
-            List<EntrySource> usedSources = sources.stream()
-                    .filter(source -> !source.includedInstructions().isEmpty())
-                    .toList();
-            publishBlock(block, BlockRecords.appendBuiltBlock(log, block, usedSources), usedSources);
-        }
+        List<EntrySource> usedSources = sources.stream()
+                .filter(source -> !source.includedInstructions().isEmpty())
+                .toList();
+        appendBlock(block, usedSources, content -> BlockRecords.appendBuiltBlock(log, content, usedSources));
     }
 
     @Override
     public void appendFetchedBlock(CertifiedBlock block) {
-        if (catalog.isMissing(block.getHeight())) {
-            rollSegmentIfFull();
-            publishBlock(block, BlockRecords.appendFetchedBlock(log, block), List.of());
-        }
+        appendBlock(block, List.of(), content -> BlockRecords.appendWholeBlock(log, content));
+    }
+
+    @Override
+    public HistoryGaps getHistoryGaps() {
+        return history.getGaps();
+    }
+
+    @Override
+    public void storeBackfilledBlock(CertifiedBlock block) {
+        history.storeFetchedBlock(new BlockContent(block));
+    }
+
+    @Override
+    public void setUnobtainableHeights(LongRanges heights) {
+        history.setUnobtainableHeights(heights);
     }
 
     @Override
@@ -181,35 +234,29 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         if (height <= savedSnapshotHeight) {
             return;
         }
-        boolean isReproducible = catalog.findReachableHeight(savedSnapshotHeight) >= height;
+        boolean isReproducible = logBlocks.getCoverage().heights().findAbsent(savedSnapshotHeight + 1) > height;
         savedSnapshotHeight = height;
-        archive.setNewestSnapshot(snapshot);
+        storedBlocks.setNewestSnapshot(snapshot);
         Runnable releaseWrites = isReproducible ? () -> {} : log.holdLaterWrites();
         log.submitWhenDurable(() -> {
-            SnapshotFiles.saveSnapshot(files, snapshot);
+            snapshots.saveSnapshot(snapshot);
             durableSnapshotHeight = height;
             releaseWrites.run();
         });
+        advanceReachedHeight(height);
         if (!isReproducible) {
-            appendState(state.withRequiredHeight(height));
+            appendState();
         }
     }
 
     @Override
     public void setFloor(long floorRound, long replicatedHeight) {
-        long snapshotHeight = durableSnapshotHeight;
-        RetainedRange retained = catalog.planRetention(
-                state.retained(), settings.retentionBytes(), floorRound, Math.min(snapshotHeight, replicatedHeight));
-        if (!retained.equals(state.retained())) {
-            appendState(
-                    state.withRetained(retained).withRequiredHeight(Math.max(state.requiredHeight(), snapshotHeight)));
-            // Indexes and summaries omit what the catalog has forgotten, so it forgets only what a crash cannot
-            // restore.
-            log.submitWhenDurable(() -> {
-                catalog.setRetained(retained);
-                segmentRemover.removeSegmentsBelow(retained.firstSegment());
-            });
+        replayWindow.advanceFloor(floorRound, log.getEndLocation());
+        if (replayWindow.getStartLocation() != state.replayLocation()) {
+            appendState();
         }
+        history.setRetentionLimits(
+                Locations.getSegment(state.replayLocation()), Math.min(durableSnapshotHeight, replicatedHeight));
     }
 
     @Override
@@ -220,79 +267,85 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     /** Thread-safe. Also counts the blocks that wait for the index executor. */
     @Override
     public long getBacklogBytes() {
-        return Math.max(log.getBacklogBytes(), archive.getUnindexedBytes());
+        return Math.max(log.getBacklogBytes(), storedBlocks.getUnindexedBytes());
+    }
+
+    @Override
+    public boolean isFull() {
+        return diskSpace.isFull();
+    }
+
+    @Override
+    public void runMaintenance(long nowMillis) {
+        if (nowMillis < maintenanceMillis) {
+            return;
+        }
+        maintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+        diskSpace.refreshState();
+        if (!history.getPlannedRetention().equals(state.retained())
+                || history.getProgress().needsRecord(state.progress())) {
+            appendState();
+        }
+        history.startSteps(nowMillis, isFull());
     }
 
     @Override
     public BlockArchive getArchive() {
-        return archive;
+        return storedBlocks;
     }
 
-    /** The size of the retained segments and their indexes. Thread-safe, without disk access. */
+    /** Thread-safe, without disk access. */
+    public HistoryStatus getHistoryStatus() {
+        return history.getStatus();
+    }
+
+    /** The size of the data directory's segments, block files and indexes. Thread-safe, without disk access. */
     public long getUsedBytes() {
-        return catalog.getUsedBytes();
+        return history.getUsedBytes();
     }
 
-    /** Measures the free space in the background. */
-    public void refreshFreeDiskBytes() {
-        tasks.submitBackground(() -> freeDiskBytes = files.getDisk().getFreeBytes());
-    }
-
-    /** The free space at the latest measurement. Thread-safe, without disk access. */
+    /** The free space at the latest maintenance. Thread-safe, without disk access. */
     public long getFreeDiskBytes() {
-        return freeDiskBytes;
+        return diskSpace.getFreeBytes();
     }
 
     /** True if the validator should refuse submissions. Thread-safe, without disk access. */
     public boolean isNearlyFull() {
-        return freeDiskBytes < settings.minFreeDiskBytes();
+        return isFull() || diskSpace.getFreeBytes() < settings.minFreeDiskBytes();
     }
 
     /**
-     * Writes and syncs the queued records on the calling thread, and releases the lock. Queued tasks and callbacks no
+     * Writes and syncs the queued records on the calling thread, and releases the locks. Queued tasks and callbacks no
      * longer run. The consensus thread must have stopped using the store.
      */
     @Override
     public void close() {
         tasks.closeWith(() -> {
-            try (locks) {
+            try (lock;
+                    Closeable _ = history::close) {
                 log.close();
             }
         });
     }
 
-    /** Also rejects an archive directory of another cluster or validator. */
-    private static long findLastArchivedSegment(StoreSettings settings) throws IOException {
-        if (settings.archiveDisk() == null) {
-            return 0;
+    /** Unlike a read of old history, a failure here is fatal: the logged units may depend on the block. */
+    private CertifiedBlock readReplayBlock(long height) throws IOException {
+        CertifiedBlock block = logBlocks.readBlock(height, BlockRecords::readBlock);
+        if (block == null) {
+            throw new IOException("the block at height=" + height + " is needed for replay, and is damaged");
         }
-        StoreFiles archiveFiles = new StoreFiles(settings.archiveDisk(), settings.genesis(), settings.validatorIndex());
-        NavigableSet<Long> numbers = archiveFiles.listNumbers(FileKind.SEGMENT);
-        if (numbers.isEmpty()) {
-            return 0;
-        }
-        try {
-            archiveFiles.openFile(FileKind.SEGMENT, numbers.last()).close();
-        } catch (DamageException damage) {
-            LOGGER.warn("In archive_directory={}, {}", settings.archiveDisk(), damage.getMessage());
-        }
-        return numbers.last();
+        return block;
     }
 
-    private void startBackgroundWork() {
-        long firstSegment = state.retained().firstSegment();
-        long nextSegment = Locations.getSegment(log.getEndLocation()) + 1;
-        tasks.submitBackground(() -> log.prepareSegment(nextSegment));
-        tasks.submitBackground(() -> segmentRemover.removeSegmentsBelow(firstSegment));
-        archive.scheduleSummaryUpdate();
-    }
-
-    private List<LoggedUnit> readSegmentUnits(Catalog.SegmentExtent segment, long lowestRound) throws IOException {
+    private List<LoggedUnit> readSegmentUnits(long segment, long lowestRound) throws IOException {
         List<LoggedUnit> units = new ArrayList<>();
         try (LogCursor cursor = log.openCursor()) {
-            long location = Locations.createLocation(segment.number(), SegmentFormat.FIRST_RECORD_OFFSET);
-            while (Locations.getOffset(location) < segment.sizeBytes()) {
+            long location = Math.max(state.replayLocation(), SegmentFormat.getFirstLocation(segment));
+            while (location < log.getEndLocation()) {
                 StoredRecord record = cursor.scanRecord(location);
+                if (record.getType() == RecordType.SEAL) {
+                    break;
+                }
                 if (record.getType() == RecordType.UNIT && UnitRecords.readRound(record) >= lowestRound) {
                     units.add(UnitRecords.readUnit(record.copyRecord()));
                 }
@@ -302,22 +355,44 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         return units;
     }
 
-    private void publishBlock(CertifiedBlock block, long location, List<EntrySource> sources) {
-        updateCatalog(0);
-        segmentEntryCount += block.entries().size();
-        segmentBlockCount++;
-        archive.addBlock(block, BlockRow.create(block.getHeader(), location, sources));
+    /** After damage the core may certify heights again that the log still holds or has removed; those are ignored. */
+    private void appendBlock(
+            CertifiedBlock block, List<EntrySource> sources, ToLongFunction<BlockContent> recordAppender) {
+        if (block.getHeight() >= state.retained().firstHeight()
+                && !logBlocks.getCoverage().heights().contains(block.getHeight())) {
+            rollSegmentIfFull();
+            long location = recordAppender.applyAsLong(new BlockContent(block));
+            updateSegment(0);
+            segmentEntryCount += block.entries().size();
+            segmentBlockCount++;
+            storedBlocks.addBlock(block, BlockRow.create(block.getHeader(), location, sources));
+        }
+        if (block.getHeight() == reachedHeight + 1) {
+            advanceReachedHeight(block.getHeight());
+        }
     }
 
-    private void appendState(LogState newState) {
-        state = newState;
-        log.appendRecord(RecordType.STATE, 0, newState::write);
-        updateCatalog(0);
+    private void advanceReachedHeight(long height) {
+        reachedHeight = Math.max(reachedHeight, height);
+        history.setTipHeight(reachedHeight);
     }
 
-    private void updateCatalog(long unitRound) {
+    private void appendState() {
+        RetainedRange retained = history.getPlannedRetention();
+        boolean hasNewRetention = !retained.equals(state.retained());
+        state = state.withHistory(retained, history.getProgress())
+                .withReplayLocation(replayWindow.getStartLocation())
+                .withRequiredHeight(reachedHeight);
+        log.appendRecord(RecordType.STATE, 0, state::write);
+        updateSegment(0);
+        if (hasNewRetention) {
+            log.requestSync(() -> history.markRetentionRecorded(retained));
+        }
+    }
+
+    private void updateSegment(long unitRound) {
         long endLocation = log.getEndLocation();
-        catalog.putSegment(Locations.getSegment(endLocation), Locations.getOffset(endLocation), unitRound);
+        logBlocks.updateSegment(Locations.getSegment(endLocation), Locations.getOffset(endLocation), unitRound);
     }
 
     /** A full segment keeps growing until the next one is ready, so an append never waits. */
@@ -329,15 +404,17 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
             return;
         }
         long number = Locations.getSegment(log.getEndLocation());
-        long sizeBytes = log.rollSegment();
-        catalog.putSegment(number, sizeBytes, 0);
-        appendState(state);
+        logBlocks.updateSegment(number, log.rollSegment(), 0);
+        appendState();
         rollLocation = log.getEndLocation() + settings.segmentBytes();
         segmentEntryCount = 0;
         segmentBlockCount = 0;
-        log.submitWhenDurable(() -> {
-            archive.indexSegment(number, sizeBytes);
-            log.prepareSegment(number + 2);
+        log.requestSync(() -> {
+            tasks.submitBackground(() -> logBlocks.indexSegment(number));
+            tasks.submitBackground(() -> log.prepareSegment(number + 2));
+            // The kernel would otherwise fill all memory with the log, and a virtual machine's first use of a page is
+            // slow.
+            tasks.submitHistory(() -> files.evictDataFile(Math.max(0, number - DataBlocks.CACHED_SEGMENT_COUNT)));
         });
     }
 }

@@ -49,7 +49,7 @@ class FailedSyncTest {
 
         /** Has the effect of a power loss on the bytes that a failed fsync dropped. */
         void eraseUnwrittenBytes() throws IOException {
-            for (String name : disk.listFiles()) {
+            for (String name : disk.listFiles(ROOT)) {
                 try (DiskFile file = disk.openForWriting(name)) {
                     for (int offset : unwrittenOffsets.getOrDefault(name, new BitSet()).stream()
                             .toArray()) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -33,9 +34,11 @@ import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
+import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoredRecord;
@@ -73,8 +76,8 @@ class LogStoreTest {
                 .isEqualTo(Map.of("fork/3", TestLedger.encodeLong(3), "signing", TestLedger.encodeLong(320)));
         assertThat(fixture.getArchive().readNewestSnapshot())
                 .isEqualTo(fixture.ledger.getRound(300).snapshot());
-        assertThat(FileKind.SNAPSHOT.listNumbers(new LocalDisk(directory))).containsExactly(200L, 250L, 300L);
-        assertThat(FileKind.SUMMARY.listNumbers(new LocalDisk(directory))).isNotEmpty();
+        assertThat(listNumbers(FileKind.SNAPSHOT)).containsExactly(200L, 250L, 300L);
+        assertThat(listNumbers(FileKind.SUMMARY)).isNotEmpty();
         List<UnitReference> expectedUnits = LongStream.rangeClosed(221, 320)
                 .boxed()
                 .flatMap(height -> fixture.ledger.getRound(height).units().stream())
@@ -86,23 +89,23 @@ class LogStoreTest {
     }
 
     @Test
-    void defersTheIndexOfTheOpenSegmentUntilALookupOrLaterBlocks() throws IOException {
+    void defersTheIndexOfTheOpenSegmentUntilALookupOrATimeout() throws IOException {
         fixture.close();
         fixture = new TestStore(new LocalDisk(directory), TestStore.SETTINGS.withSegmentBytes(1 << 30));
         fixture.runRounds(1, 20);
-        long segment = FileKind.INDEX.listNumbers(new LocalDisk(directory)).last() + 1;
+        long segment = listNumbers(FileKind.INDEX).getLast() + 1;
 
         fixture.restartStore();
         fixture.syncStore();
         assertThat(fixture.getArchive().readBlock(20)).isNotNull();
-        assertThat(FileKind.INDEX.listNumbers(new LocalDisk(directory))).doesNotContain(segment);
+        assertThat(listNumbers(FileKind.INDEX)).doesNotContain(segment);
         fixture.assertStored(1, 20);
-        assertThat(FileKind.INDEX.listNumbers(new LocalDisk(directory))).contains(segment);
+        assertThat(listNumbers(FileKind.INDEX)).contains(segment);
 
         fixture.runRounds(21, 30);
         fixture.restartStore();
         fixture.runRounds(31, 290);
-        assertThat(FileKind.INDEX.listNumbers(new LocalDisk(directory))).contains(segment + 1);
+        assertThat(listNumbers(FileKind.INDEX)).contains(segment + 1);
         fixture.assertStored(1, 290);
     }
 
@@ -255,7 +258,7 @@ class LogStoreTest {
         fixture.runRounds(1, 20);
         fixture.close();
         LocalDisk disk = new LocalDisk(directory);
-        List<String> fileNames = disk.listFiles();
+        List<String> fileNames = disk.listFiles(Disk.ROOT);
         Genesis otherGenesis =
                 DealtCluster.dealLocalCluster(4, 1, new Random(2)).genesis();
 
@@ -263,7 +266,7 @@ class LogStoreTest {
                 .hasMessageContaining("validatorIndex=0; expected 1");
         assertThatThrownBy(() -> new TestStore(disk, StoreSettings.createDefaults(otherGenesis, 0)))
                 .hasMessageContaining("clusterId=");
-        assertThat(disk.listFiles()).isEqualTo(fileNames);
+        assertThat(disk.listFiles(Disk.ROOT)).hasSameElementsAs(fileNames);
     }
 
     @Test
@@ -277,11 +280,11 @@ class LogStoreTest {
                             RecordType.FILE_HEADER,
                             Locations.createLocation(1, 0),
                             0,
-                            writer -> writer.writeInt(0x4E415553).writeInt(2)));
+                            writer -> writer.writeInt(0x4E415553).writeInt(3)));
         }
 
         assertThatThrownBy(() -> new TestStore(disk, TestStore.SETTINGS))
-                .hasMessageContaining("formatVersion=2; expected 1");
+                .hasMessageContaining("formatVersion=3; expected 2");
     }
 
     @Test
@@ -295,6 +298,10 @@ class LogStoreTest {
             assertThat(reader.readBlock(height).entries())
                     .isEqualTo(fixture.ledger.getBlock(height).entries());
         }
-        assertThat(reader.findStoredHeight(41)).isEqualTo(BlockArchive.NOT_FOUND);
+        assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, 40));
+    }
+
+    private LongRanges listNumbers(FileKind kind) throws IOException {
+        return FileListing.listRoot(new LocalDisk(directory)).getNumbers(kind);
     }
 }

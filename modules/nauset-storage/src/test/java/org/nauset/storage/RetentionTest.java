@@ -3,20 +3,17 @@ package org.nauset.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.storage.disk.Disk;
-import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
 
-class RetentionTest {
+class RetentionTest extends StoreTestBase {
     private static final long RETENTION_BYTES = 600_000;
-
-    @TempDir
-    Path directory;
 
     @Test
     void removesOldBlocksAndKeepsSafetyRecords() throws IOException {
@@ -24,12 +21,15 @@ class RetentionTest {
         try (TestStore fixture = new TestStore(disk, TestStore.SETTINGS.withRetention(RETENTION_BYTES, null))) {
             fixture.getStore().putSafetyRecord("fork/3", TestLedger.encodeLong(3));
             fixture.runRounds(1, 700);
+            fixture.advanceTime(300);
             long firstHeight = fixture.getArchive().getFirstRetainedHeight();
             assertThat(firstHeight).isBetween(300L, 600L);
             assertThat(fixture.getStore().getUsedBytes()).isLessThanOrEqualTo(RETENTION_BYTES);
-            assertThat(FileKind.SEGMENT.listNumbers(disk).first())
+            assertThat(FileListing.listRoot(disk).getNumbers(FileKind.SEGMENT).getFirst())
                     .isGreaterThan(16)
-                    .isEqualTo(FileKind.INDEX.listNumbers(disk).first());
+                    .isEqualTo(FileListing.listRoot(disk)
+                            .getNumbers(FileKind.INDEX)
+                            .getFirst());
 
             fixture.restartStore();
             fixture.getStore().appendFetchedBlock(fixture.ledger.getBlock(firstHeight - 1));
@@ -46,21 +46,14 @@ class RetentionTest {
     }
 
     @Test
-    void readerExpectsOnlyTheBlocksOfItsDirectories() {
-        Disk data = createDisk("data");
-        Disk archive = createDisk("archive");
-        try (TestStore fixture = new TestStore(data, TestStore.SETTINGS.withRetention(RETENTION_BYTES, archive))) {
-            fixture.runRounds(1, 700);
+    void readerExpectsOnlyTheRetainedBlocksOfADataDirectory() {
+        openStore(initializeArchive(RETENTION_BYTES));
+        fixture.runRounds(1, 700);
+        fixture.advanceTime(300);
 
-            assertThat(LogReader.open(TestLedger.GENESIS, List.of(data)).getFirstExpectedHeight())
-                    .isGreaterThan(1)
-                    .isEqualTo(fixture.getArchive().getFirstRetainedHeight());
-            assertThat(LogReader.open(TestLedger.GENESIS, List.of(archive)).getFirstExpectedHeight())
-                    .isEqualTo(1);
-            assertThat(LogReader.open(TestLedger.GENESIS, List.of(data, archive))
-                            .getFirstExpectedHeight())
-                    .isEqualTo(1);
-        }
+        assertThat(LogReader.open(TestStore.SETTINGS, List.of(dataDisk)).getFirstExpectedHeight())
+                .isGreaterThan(1)
+                .isEqualTo(fixture.getArchive().getLogHeights().getFirst());
     }
 
     @Test
@@ -69,7 +62,7 @@ class RetentionTest {
             fixture.runRounds(1, 300);
             fixture.restartStore();
 
-            assertThat(fixture.getArchive().getFirstRetainedHeight()).isBetween(180L, 202L);
+            assertThat(fixture.getArchive().getFirstRetainedHeight()).isBetween(160L, 202L);
             assertThat(fixture.replayUnits(201)).hasSize(400);
         }
     }
@@ -83,7 +76,7 @@ class RetentionTest {
             fixture.getStore().saveSnapshot(fixture.ledger.getRound(120).snapshot());
 
             fixture.getStore().setFloor(1000, 120);
-            fixture.syncStore();
+            fixture.advanceTime(300);
 
             assertThat(fixture.getArchive().getFirstRetainedHeight()).isBetween(30L, 51L);
             fixture.assertStored(51, 120);
@@ -101,7 +94,7 @@ class RetentionTest {
             fixture.syncStore();
 
             fixture.getStore().setFloor(1000, 60);
-            fixture.syncStore();
+            fixture.advanceTime(300);
 
             assertThat(fixture.getArchive().getFirstRetainedHeight()).isBetween(2L, 61L);
             fixture.assertStored(61, 120);
@@ -109,44 +102,57 @@ class RetentionTest {
     }
 
     @Test
-    void movesSegmentsToTheArchiveDirectory() {
-        Disk disk = createDisk("data");
-        Disk archiveDisk = createDisk("archive");
-        try (TestStore fixture = new TestStore(disk, TestStore.SETTINGS.withRetention(1, archiveDisk))) {
-            fixture.runRounds(1, 300);
+    void endsABackfillWithTheNewestHeightsThatFit() {
+        replaceDataDisk(TestStore.SETTINGS.withRetention(RETENTION_BYTES, null), 2000);
+        fixture.runRounds(2001, 2010);
 
-            LogReader reader = LogReader.open(TestLedger.GENESIS, List.of(disk, archiveDisk));
+        LongRanges fetchedHeights = fixture.backfillGaps();
+        // The first segments have become removable, and removing them would hide every backfilled block.
+        fixture.runRounds(2011, 2160);
+        fixture.advanceTime(300);
 
-            for (long height = 1; height <= 300; height++) {
-                assertThat(reader.readBlock(height).entries())
-                        .isEqualTo(fixture.ledger.getBlock(height).entries());
-            }
-            assertThat(LogReader.open(TestLedger.GENESIS, List.of(archiveDisk)).readBlock(100))
-                    .isNotNull();
-            assertThat(LogReader.open(TestLedger.GENESIS, List.of(disk)).findStoredHeight(1))
-                    .isGreaterThan(100);
-        }
+        long firstHeight = fixture.getArchive().getFirstRetainedHeight();
+        assertThat(fetchedHeights.getFirst()).isGreaterThan(1300);
+        assertThat(firstHeight).isLessThan(1950);
+        assertThat(fixture.getStore().getUsedBytes()).isBetween(RETENTION_BYTES - 20_000, RETENTION_BYTES);
+        fixture.restartStore();
+        assertThat(getGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
+        fixture.assertStored(firstHeight, 2160);
     }
 
     @Test
-    void continuesAboveArchivedSegmentsAfterAWipe() throws IOException {
-        Disk archiveDisk = createDisk("archive");
-        StoreSettings settings = TestStore.SETTINGS.withRetention(1, archiveDisk);
-        try (TestStore fixture = new TestStore(createDisk("data"), settings)) {
-            fixture.runRounds(1, 200);
-        }
-        Disk emptyDisk = createDisk("wiped");
-        try (TestStore fixture = new TestStore(emptyDisk, settings)) {
-            fixture.runRounds(1, 30);
-            fixture.restartStore();
+    void pausesABackfillWhileRetentionWaitsForTheArchive() {
+        replaceDataDisk(TestStore.SETTINGS.withRetention(1, archiveDisk), 2000);
 
-            assertThat(FileKind.SEGMENT.listNumbers(emptyDisk).first())
-                    .isEqualTo(FileKind.SEGMENT.listNumbers(archiveDisk).last() + 1);
-            fixture.assertStored(1, 30);
+        while (!getGaps().logHeights().isEmpty()) {
+            fixture.getStore()
+                    .storeBackfilledBlock(
+                            fixture.ledger.getBlock(getGaps().logHeights().getLast()));
+            fixture.advanceTime(100);
         }
+
+        assertThat(fixture.getStore().getUsedBytes()).isLessThan(100_000);
+        assertThat(getGaps().missingHeights().getFirst()).isEqualTo(1);
     }
 
-    private Disk createDisk(String name) {
-        return new LocalDisk(directory.resolve(name));
+    @Test
+    void deletesNoFileThatAnOperatorHasMovedBack() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 60);
+        TestDisk oldFiles = createDisk("old");
+        dataDisk.copyFilesTo(oldFiles, ".log");
+        dataDisk.copyFilesTo(oldFiles, ".index");
+        archiveDisk.copyFilesTo(createDisk("old/history"), ".blocks");
+        archiveDisk.copyFilesTo(createDisk("old/history"), ".index");
+        Files.writeString(oldFiles.directory.resolve("notes.tmp"), "");
+        fixture.runRounds(61, 300);
+
+        fixture.close();
+        oldFiles.copyFilesTo(dataDisk, "");
+        fixture.openStore();
+        fixture.runRounds(301, 420);
+
+        assertThat(dataDisk.listNames("")).containsAll(oldFiles.listNames(""));
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(250);
     }
 }

@@ -15,6 +15,7 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
 
 /** Measures the store on the local disk. The arguments are an empty directory, the round count and segmentBytes. */
 final class StoreBenchmark {
@@ -76,7 +77,7 @@ final class StoreBenchmark {
             measureLookups(archive);
         }
         long indexBytes = 0;
-        for (long number : FileKind.INDEX.listNumbers(new LocalDisk(directory))) {
+        for (long number : FileListing.listRoot(new LocalDisk(directory)).getNumbers(FileKind.INDEX)) {
             indexBytes += Files.size(directory.resolve(FileKind.INDEX.formatName(number)));
         }
         printResult("index_bytes_per_entry", (double) indexBytes / entryCount);

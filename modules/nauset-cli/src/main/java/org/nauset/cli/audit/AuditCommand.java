@@ -1,10 +1,20 @@
 package org.nauset.cli.audit;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.StandardOutput;
+import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
 import picocli.CommandLine.Command;
@@ -13,29 +23,46 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nauset audit}. */
-@Command(name = "audit", description = "Verifies stored blocks and compares validators' orders.")
+@Command(name = "audit", description = "Verifies stored blocks, proves old entries and compares validators' orders.")
 public final class AuditCommand {
     record ComparisonLine(long comparedCount) {}
+
+    /** The directories of one validator, as a picocli mixin. */
+    static final class DirectoryOptions {
+        @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The genesis file.")
+        Path genesisFile = Path.of("");
+
+        @Parameters(arity = "1..*", paramLabel = "DIR", description = "A data directory, an archive directory or both.")
+        List<Path> directories = new ArrayList<>();
+
+        ClusterContext readCluster() {
+            return SourceOptions.createCluster(GenesisFile.read(genesisFile));
+        }
+    }
 
     @Command(
             name = "verify",
             description = "Verifies one validator's blocks offline: checkpoints, content, header chain and gaps.")
     void verifyLog(
-            @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The genesis file.")
-                    Path genesisFile,
-            @Parameters(
-                            arity = "1..*",
-                            paramLabel = "DIR",
-                            description = "Its data directory, archive directory or both.")
-                    List<Path> directories) {
-        ClusterContext cluster = SourceOptions.createCluster(GenesisFile.read(genesisFile));
-        DirectorySource source = new DirectorySource(cluster, directories);
-        long lastHeight = source.listHeights().max().orElse(0);
+            @Mixin DirectoryOptions options,
+            @Option(
+                            names = "--from-height",
+                            paramLabel = "H",
+                            description =
+                                    "The first height to expect. Default: 1 with an archive, otherwise the first retained one.")
+                    @Nullable
+                    Long fromHeight) {
+        ClusterContext cluster = options.readCluster();
+        DirectorySource source = new DirectorySource(cluster, options.directories);
+        long lastHeight = source.getLastHeight();
+        long firstHeight = fromHeight == null
+                ? source.getFirstExpectedHeight()
+                : MalformedException.checkRange("from-height", fromHeight, 1, ByteReader.MAX_COUNTER);
         ProgressReporter progress = new ProgressReporter();
         try (StandardOutput output = new StandardOutput()) {
-            ChainAudit audit = new ChainAudit(
-                    cluster.getSigningContext().clusterId(), source.getFirstExpectedHeight(), output::writeJsonLine);
-            source.verifyBlocks().forEachOrdered(result -> {
+            ChainAudit audit =
+                    new ChainAudit(cluster.getSigningContext().clusterId(), firstHeight, output::writeJsonLine);
+            source.verifyBlocks(firstHeight).forEachOrdered(result -> {
                 audit.addBlock(result);
                 progress.reportProgress(() -> "Checked up to height %s of %s.".formatted(result.height(), lastHeight));
             });
@@ -45,6 +72,56 @@ public final class AuditCommand {
                 throw new CommandException("%s: problem_count=%s".formatted(source.getName(), summary.problemCount()));
             }
         }
+    }
+
+    @Command(name = "receipt", description = "Prints the verified receipt of a stored entry, offline.")
+    void printReceipt(
+            @Mixin DirectoryOptions options,
+            @Option(names = "--position", paramLabel = "P", description = "The entry's position.") @Nullable
+                    Long position,
+            @Option(
+                            names = "--gateway",
+                            paramLabel = "ID",
+                            description = "With --sequence, in place of --position: the gateway's ID.")
+                    @Nullable
+                    String gatewayId,
+            @Option(names = "--sequence", paramLabel = "S", description = "The entry's sequence number.") @Nullable
+                    Long sequence,
+            @Option(
+                            names = "--payload-output",
+                            paramLabel = "FILE",
+                            description = "Writes the payload to this new file.")
+                    @Nullable
+                    Path payloadFile)
+            throws IOException {
+        DirectorySource source = new DirectorySource(options.readCluster(), options.directories);
+        long entryPosition;
+        if (position != null && gatewayId == null && sequence == null) {
+            entryPosition = position;
+        } else if (position == null && gatewayId != null && sequence != null) {
+            entryPosition = source.findPosition(
+                    parseGatewayId(gatewayId), MalformedException.checkRange("sequence", sequence, 0, Long.MAX_VALUE));
+        } else {
+            throw new CommandException("expected either --position, or --gateway and --sequence");
+        }
+        CertifiedBlock block = source.findVerifiedBlock(entryPosition);
+        int entryIndex = (int) (entryPosition - block.getHeader().firstPosition());
+        if (payloadFile != null) {
+            Files.write(
+                    payloadFile,
+                    block.entries().get(entryIndex).payload().toByteArray(),
+                    StandardOpenOption.CREATE_NEW);
+        }
+        try (StandardOutput output = new StandardOutput()) {
+            output.writeLine(ReceiptJson.formatReceipt(block.createReceipt(entryIndex)));
+        }
+    }
+
+    private static Digest parseGatewayId(String text) {
+        if (!text.matches("[0-9a-fA-F]{64}")) {
+            throw new CommandException("gateway=" + text + "; expected 64 hexadecimal digits");
+        }
+        return Digest.decode(Bytes.parseHex(text));
     }
 
     @Command(name = "compare", description = "Compares the verified orders of running validators, directories or both.")

@@ -2,16 +2,17 @@ package org.nauset.cli.audit;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nauset.cli.CommandException;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.fork.ForkRegistry;
-import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.storage.LogReader;
@@ -42,9 +43,6 @@ final class DirectorySource implements ValidatorSource {
         reader = LogReader.open(
                 cluster.getGenesis(),
                 directories.stream().<Disk>map(LocalDisk::new).toList());
-        if (reader.getSafetyRecords().isEmpty() && reader.findStoredHeight(1) == BlockArchive.NOT_FOUND) {
-            throw new CommandException(getName() + ": no log found; expected a data or archive directory");
-        }
     }
 
     @Override
@@ -61,7 +59,7 @@ final class DirectorySource implements ValidatorSource {
 
     @Override
     public Stream<BlockHeader> readHeaders() {
-        return verifyBlocks()
+        return verifyBlocks(getFirstExpectedHeight())
                 .map(result -> switch (result) {
                     case ValidBlock block -> block.header();
                     case InvalidBlock block -> throw new MalformedException(block.reason());
@@ -73,24 +71,41 @@ final class DirectorySource implements ValidatorSource {
         return reader.getFirstExpectedHeight();
     }
 
-    LongStream listHeights() {
-        return LongStream.iterate(
-                reader.findStoredHeight(getFirstExpectedHeight()),
-                height -> height != BlockArchive.NOT_FOUND,
-                height -> reader.findStoredHeight(height + 1));
+    long getLastHeight() {
+        return reader.readStoredHeights().getLast();
     }
 
-    /** Checks the blocks in parallel, and returns the results in ascending order of height. */
-    Stream<BlockResult> verifyBlocks() {
-        return listHeights().boxed().gather(Gatherers.mapConcurrent(PARALLELISM, this::verifyBlock));
+    /** Checks the blocks from firstHeight on in parallel, and returns the results in ascending order of height. */
+    Stream<BlockResult> verifyBlocks(long firstHeight) {
+        return reader.readStoredHeights()
+                .intersect(LongRanges.from(firstHeight))
+                .streamValues()
+                .boxed()
+                .gather(Gatherers.mapConcurrent(PARALLELISM, this::verifyBlock));
+    }
+
+    long findPosition(Digest gatewayId, long sequence) {
+        Long position = reader.findPositionBySequence(gatewayId, sequence);
+        if (position == null) {
+            throw new CommandException("%s: no stored entry has gateway=%s and sequence=%s"
+                    .formatted(getName(), gatewayId.toHex(), sequence));
+        }
+        return position;
+    }
+
+    /** The block that holds position, verified against the genesis. */
+    CertifiedBlock findVerifiedBlock(long position) {
+        CertifiedBlock block = reader.findBlock(position);
+        if (block == null) {
+            throw new CommandException(getName() + ": no stored entry has position=" + position);
+        }
+        block.checkpoint().verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey());
+        return block;
     }
 
     private BlockResult verifyBlock(long height) {
         try {
-            CertifiedBlock block = reader.readBlock(height);
-            if (block == null || block.getHeight() != height) {
-                return new InvalidBlock(height, "the index does not lead to the block at height=" + height);
-            }
+            CertifiedBlock block = Objects.requireNonNull(reader.readBlock(height));
             block.checkpoint().verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey());
             return new ValidBlock(height, block.getHeader());
         } catch (StorageException | MalformedException e) {

@@ -2,7 +2,6 @@ package org.nauset.cli.validator;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.nauset.cli.CommandException;
 import org.nauset.consensus.port.ValidatorStore;
@@ -32,11 +31,9 @@ public final class OfflineStore {
     private static void updateStore(
             Path dataDirectory, Genesis genesis, int validatorIndex, Consumer<ValidatorStore> update) {
         // Closing the store writes and fsyncs on this thread, so no background task needs to run.
-        Executor idleExecutor = task -> {};
-        StoreExecutors executors =
-                new StoreExecutors(idleExecutor, idleExecutor, idleExecutor, idleExecutor, failure -> {
-                    throw new CommandException(dataDirectory + ": " + failure.getMessage(), failure);
-                });
+        StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {
+            throw new CommandException(dataDirectory + ": " + failure.getMessage(), failure);
+        });
         try (LogStore store = LogStore.open(
                 new LocalDisk(dataDirectory), StoreSettings.createDefaults(genesis, validatorIndex), executors)) {
             update.accept(store);

@@ -1,8 +1,10 @@
 package org.nauset.cli.validator;
 
 import java.nio.file.Path;
+import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.storage.LogStore;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
@@ -28,6 +30,16 @@ public final class ValidatorCommand {
         ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
         OfflineStore.markRecovering(config.storage().dataDirectory(), config.genesis(), config.validatorIndex());
         System.err.println("Marked " + config.storage().dataDirectory() + " as recovering.");
+    }
+
+    @Command(name = "init-archive", description = "Marks archive_directory as the archive. Its volume must be mounted.")
+    void initializeArchive(@Mixin ConfigOption configOption) {
+        ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
+        if (config.storage().archiveDirectory() == null) {
+            throw new CommandException(configOption.getFile() + ": archive_directory is not set");
+        }
+        LogStore.initializeArchive(config.storage().createSettings(config.genesis(), config.validatorIndex()));
+        System.err.println("Marked " + config.storage().archiveDirectory() + " as the archive.");
     }
 
     @Command(name = "generate-tls", description = "Writes a new TLS identity that the validator key endorses.")

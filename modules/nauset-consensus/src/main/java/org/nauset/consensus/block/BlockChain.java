@@ -8,7 +8,6 @@ import java.util.Optional;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.CheckpointShare;
-import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.TaskRunner;
@@ -96,19 +95,16 @@ public final class BlockChain {
 
     /** Loads the newest snapshot and applies the stored blocks after it. */
     public void replayStore() {
-        BlockArchive archive = ports.store().getArchive();
-        Snapshot snapshot = archive.readNewestSnapshot();
+        Snapshot snapshot = ports.store().getArchive().readNewestSnapshot();
         if (snapshot != null) {
             durableSnapshotHeight = snapshot.getHeight();
             state.installSnapshot(snapshot.state());
             setCertifiedTip(snapshot.checkpoint().header());
         }
-        for (CertifiedBlock block = archive.readBlock(getCertifiedHeight() + 1);
-                block != null;
-                block = archive.readBlock(getCertifiedHeight() + 1)) {
+        ports.store().replayBlocks(block -> {
             applyToState(block).ifPresent(this::saveSnapshot);
             setCertifiedTip(block.getHeader());
-        }
+        });
     }
 
     /** A snapshot needs the history and the ledger at one height, so deciding also waits for its block to execute. */

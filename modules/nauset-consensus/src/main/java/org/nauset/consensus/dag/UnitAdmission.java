@@ -71,7 +71,9 @@ public final class UnitAdmission {
      */
     public boolean receiveUnit(int peer, VerifiedUnit unit, List<Digest> strongParentDigests) {
         UnitReference reference = unit.getReference();
-        if (reference.round() > graph.getCeiling() || ports.store().getBacklogBytes() > MAX_STORE_BACKLOG_BYTES) {
+        if (reference.round() > graph.getCeiling()
+                || ports.store().isFull()
+                || ports.store().getBacklogBytes() > MAX_STORE_BACKLOG_BYTES) {
             return false;
         }
         detectFork(unit.unit().signedHeader());

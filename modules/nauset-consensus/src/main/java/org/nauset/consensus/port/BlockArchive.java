@@ -6,8 +6,10 @@ import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;
 
 /**
- * Reads of stored blocks and snapshots. Thread-safe; calls may block on the disk. A block becomes visible shortly after
- * it is appended, without waiting for a sync. Stored heights may have gaps until backfill has finished.
+ * Reads of snapshots, and of the blocks in the data and archive directories. Thread-safe; calls may block on the data disk,
+ * and on the archive until a timeout. A block is visible once it is appended, without waiting for a sync.
+ *
+ * <p>Damage, a read error and a timeout throw nothing: the lookup misses, and {@link #findMissingHeight} reports a gap.
  */
 public interface BlockArchive {
     long NOT_FOUND = -1;
@@ -29,12 +31,21 @@ public interface BlockArchive {
     /** The position of the stored instruction or cancellation with this sequence number, or NOT_FOUND. */
     long findPositionBySequence(Digest clientId, long sequence);
 
-    /** The lowest height >= max(fromHeight, first retained height) that is not stored. Does not block. */
+    /** The heights that can be read now. After a wipe, the archive's may exceed the certified height. Does not block. */
+    LongRanges getStoredHeights();
+
+    /** The stored heights in the data directory alone. Does not block. */
+    LongRanges getLogHeights();
+
+    /**
+     * The lowest height >= max(fromHeight, first retained height) that is not stored, or that a failed lookup has recently
+     * been unable to search. Does not block.
+     */
     long findMissingHeight(long fromHeight);
 
-    /** 1 unless retention has deleted blocks. Does not block. */
+    /** 1 unless the oldest blocks are neither stored nor expected from backfill. Does not block. */
     long getFirstRetainedHeight();
 
-    /** 0 unless retention has deleted entries. Does not block. */
+    /** The first position of the first retained height, or 0 if that is unknown. Does not block. */
     long getFirstRetainedPosition();
 }

@@ -13,7 +13,7 @@ import org.nauset.protocol.unit.UnitReference;
 /**
  * The validator's durable state, called on the consensus thread. Writes return at once and reach the disk in call
  * order: after a crash, what survives is a prefix of the calls, including all before the last completed sync. A failed
- * write, sync or checksum stops the validator.
+ * write or sync, or an unreadable unit, stops the validator.
  */
 public interface ValidatorStore {
     /** @param parentHints the strong parents that replay could not infer; almost always empty */
@@ -33,6 +33,9 @@ public interface ValidatorStore {
     /** Sets a small value that survives all pruning. One key is rewritten in every round. */
     void putSafetyRecord(String key, Bytes value);
 
+    /** At start-up, passes the consecutive blocks after the newest snapshot. */
+    void replayBlocks(Consumer<CertifiedBlock> consumer);
+
     /** At start-up, passes every logged unit with round >= lowestRound, in log order. */
     void replayUnits(long lowestRound, Consumer<LoggedUnit> consumer);
 
@@ -45,8 +48,23 @@ public interface ValidatorStore {
     /** Appends a block built here. Its entries are those of sources, in order, so no payload is written again. */
     void appendBuiltBlock(CertifiedBlock block, List<EntrySource> sources);
 
-    /** Appends a block from a peer with its payloads. Heights come in any order; a stored height is ignored. */
+    /** Appends a peer's block that advances the certified height, with its payloads. */
     void appendFetchedBlock(CertifiedBlock block);
+
+    /** Thread-safe, without disk access. Damage can add a gap at any time. */
+    HistoryGaps getHistoryGaps();
+
+    /**
+     * Stores a verified block that fills a gap, outside the order of the other writes. Any other block is ignored. If the
+     * write fails, the height returns to {@link #getHistoryGaps}.
+     */
+    void storeBackfilledBlock(CertifiedBlock block);
+
+    /**
+     * Replaces the set of missing heights that no peer supplies. They remain gaps, but no file waits for them, and those
+     * below the first stored height count as pruned. The set is not persisted.
+     */
+    void setUnobtainableHeights(LongRanges heights);
 
     /** Saves a snapshot above all saved before. Its own block may be missing. */
     void saveSnapshot(Snapshot snapshot);
@@ -62,6 +80,12 @@ public interface ValidatorStore {
 
     /** The bytes accepted but not yet durable. The core stops taking input while this is large. */
     long getBacklogBytes();
+
+    /** True while the disk has only its reserve left. The core then creates and accepts no unit or block. Thread-safe. */
+    boolean isFull();
+
+    /** Starts the archiving, repair, scrubbing and retention that is due. Call it at least every 100 ms. */
+    void runMaintenance(long nowMillis);
 
     BlockArchive getArchive();
 }

@@ -7,7 +7,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.HistoryGaps;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 
 /** Fills the gaps in the stored history. */
@@ -20,7 +21,6 @@ final class Backfill {
     private final BlockChain chain;
     private final SyncSources sources;
     private final BlockDownloads downloads;
-    private final BlockArchive archive;
     /** When each recent block was appended; the archive shows it a little later. */
     private final Map<Long, Long> appendedMillis = new LinkedHashMap<>();
     /** By peer, the height up to which it is not asked. */
@@ -33,7 +33,6 @@ final class Backfill {
         this.chain = chain;
         this.sources = sources;
         this.downloads = downloads;
-        archive = context.ports().store().getArchive();
     }
 
     /** Call when the certified height has skipped blocks. */
@@ -42,8 +41,8 @@ final class Backfill {
     }
 
     long getMissingBlockHeight() {
-        long height = archive.findMissingHeight(1);
-        return height <= backfillHeight ? height : 0;
+        return Math.max(
+                0, context.ports().store().getHistoryGaps().missingHeights().getFirst());
     }
 
     void startDownloads(int maxDownloadCount) {
@@ -51,6 +50,7 @@ final class Backfill {
         appendedMillis.values().removeIf(millis -> millis < nowMillis - SyncSources.REQUEST_TIMEOUT_MILLIS);
         absences.values().removeIf(absence -> nowMillis >= absence.expiryMillis());
         if (getMissingBlockHeight() != 0) {
+            refreshNeededHeights();
             sources.listCandidates().forEach(candidate -> requestBlocks(candidate, maxDownloadCount));
         }
     }
@@ -63,7 +63,7 @@ final class Backfill {
 
     void storeBlock(CertifiedBlock block) {
         if (block.getHeight() <= backfillHeight) {
-            context.ports().store().appendFetchedBlock(block);
+            context.ports().store().storeBackfilledBlock(block);
             appendedMillis.put(block.getHeight(), context.getNowMillis());
         }
     }
@@ -74,15 +74,17 @@ final class Backfill {
             return;
         }
         long lastHeight = Math.min(backfillHeight, candidate.status().certifiedHeight());
+        HistoryGaps gaps = context.ports().store().getHistoryGaps();
+        LongRanges neededHeights = gaps.archiveHeights().unite(gaps.logHeights());
         LongPredicate isNeeded = height -> height <= lastHeight
                 && !appendedMillis.containsKey(height)
                 && running.stream().noneMatch(download -> download.coversHeight(height))
-                && archive.findMissingHeight(height) == height;
+                && neededHeights.contains(height);
         Absence absence = absences.get(candidate.peer());
-        long height = archive.findMissingHeight(
+        long height = neededHeights.findNext(
                 Math.max(candidate.status().firstRetainedHeight(), absence == null ? 1 : absence.height() + 1));
-        while (height <= lastHeight && !isNeeded.test(height)) {
-            height = archive.findMissingHeight(height + 1);
+        while (height > 0 && height <= lastHeight && !isNeeded.test(height)) {
+            height = neededHeights.findNext(height + 1);
         }
         int blockCount = (int) LongStream.range(height, height + downloads.getMaxBlockCount())
                 .takeWhile(isNeeded)

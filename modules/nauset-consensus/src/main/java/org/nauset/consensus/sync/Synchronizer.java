@@ -268,7 +268,9 @@ public final class Synchronizer {
     }
 
     private void startDownloads() {
-        long backlogBytes = context.ports().store().getBacklogBytes();
+        long backlogBytes = context.ports().store().isFull()
+                ? Integer.MAX_VALUE
+                : context.ports().store().getBacklogBytes();
         if (backlogBytes > WINDOW_BYTES) {
             return;
         }

@@ -69,7 +69,7 @@ final class FaultyDisk extends ForwardingDisk {
     @Override
     public synchronized DiskFile openForWriting(String name) throws IOException {
         blockAfterPowerLoss();
-        if (!unsyncedPagesByName.containsKey(name) && !disk.listFiles().contains(name)) {
+        if (!unsyncedPagesByName.containsKey(name) && !disk.hasFile(name)) {
             checkFreeSpace();
             unsyncedNames.add(name);
         }
@@ -95,12 +95,12 @@ final class FaultyDisk extends ForwardingDisk {
     }
 
     @Override
-    public void syncDirectory() throws IOException {
+    public void syncDirectory(String subdirectory) throws IOException {
         Set<String> coveredNames;
         synchronized (this) {
             coveredNames = Set.copyOf(unsyncedNames);
         }
-        disk.syncDirectory();
+        disk.syncDirectory(subdirectory);
         completeSync(() -> unsyncedNames.removeAll(coveredNames));
     }
 

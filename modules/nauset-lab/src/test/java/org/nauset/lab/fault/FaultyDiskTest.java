@@ -17,6 +17,7 @@ import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.disk.LocalDisk;
 
@@ -33,7 +34,7 @@ class FaultyDiskTest {
             try (DiskFile file = disk.openForWriting("log")) {
                 file.write(0, createContent(100, 1));
                 file.sync();
-                disk.syncDirectory();
+                disk.syncDirectory(Disk.ROOT);
                 file.write(100, createContent(2 * PAGE_SIZE_BYTES - 100, 2));
                 disk.losePower(new SplittableRandom(seed));
             }

@@ -42,8 +42,7 @@ class SeededRunTest {
                         "marked_rollbacks",
                         "requeued_envelopes",
                         "conflicting_envelopes",
-                        "stops_by_full_disk",
-                        "stops_by_corruption"))
+                        "stops_by_full_disk"))
                 .allSatisfy(name -> assertThat(coverage.getCount(name)).as(name).isPositive());
     }
 

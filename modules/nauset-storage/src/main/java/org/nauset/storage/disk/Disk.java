@@ -2,15 +2,20 @@ package org.nauset.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
- * One directory without subdirectories. Thread-safe. Creations, renames and deletions are durable only after {@link
- * #syncDirectory}; until then a power loss may undo any subset of them.
+ * One directory tree. Thread-safe. A name may contain subdirectories, separated by slashes; they exist while they hold
+ * files. Creations, renames and deletions are durable only after {@link #syncDirectory(String)} of the directory that gains
+ * or loses the file; until then a power loss may undo any subset of them.
  */
 public interface Disk {
-    /** The file names in ascending order. */
-    List<String> listFiles() throws IOException;
+    /** Denotes the top of the tree in place of a subdirectory. */
+    String ROOT = "";
+
+    /** The names of the files and directories directly in subdirectory, in any order. Empty if it does not exist. */
+    List<String> listFiles(String subdirectory) throws IOException;
 
     /** @throws NoSuchFileException if the file does not exist */
     DiskFile openForReading(String name) throws IOException;
@@ -24,7 +29,7 @@ public interface Disk {
     /** Does nothing if the file does not exist. */
     void deleteFile(String name) throws IOException;
 
-    void syncDirectory() throws IOException;
+    void syncDirectory(String subdirectory) throws IOException;
 
     long getFreeBytes() throws IOException;
 
@@ -34,4 +39,16 @@ public interface Disk {
      * @throws IOException if another store holds the lock
      */
     Closeable acquireLock() throws IOException;
+
+    /** A hint that the file is durable and unlikely to be read soon. Does nothing if the file does not exist. */
+    default void evictCachedPages(String name) {}
+
+    default boolean hasFile(String name) throws IOException {
+        try {
+            openForReading(name).close();
+            return true;
+        } catch (NoSuchFileException exception) {
+            return false;
+        }
+    }
 }

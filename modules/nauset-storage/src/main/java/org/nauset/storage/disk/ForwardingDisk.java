@@ -13,8 +13,8 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
-    public List<String> listFiles() throws IOException {
-        return disk.listFiles();
+    public List<String> listFiles(String subdirectory) throws IOException {
+        return disk.listFiles(subdirectory);
     }
 
     @Override
@@ -38,8 +38,13 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
-    public void syncDirectory() throws IOException {
-        disk.syncDirectory();
+    public void syncDirectory(String subdirectory) throws IOException {
+        disk.syncDirectory(subdirectory);
+    }
+
+    @Override
+    public void evictCachedPages(String name) {
+        disk.evictCachedPages(name);
     }
 
     @Override

@@ -22,6 +22,11 @@ public abstract class ForwardingFile implements DiskFile {
     }
 
     @Override
+    public Bytes readIntoBuffer(long offset, int length, byte[] buffer) throws IOException {
+        return file.readIntoBuffer(offset, length, buffer);
+    }
+
+    @Override
     public void write(long offset, Bytes content) throws IOException {
         file.write(offset, content);
     }

@@ -2,9 +2,11 @@ package org.nauset.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -32,9 +34,13 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public List<String> listFiles() throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    public List<String> listFiles(String subdirectory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory.resolve(subdirectory))) {
+            return paths.map(path -> path.getFileName().toString()).toList();
+        } catch (NoSuchFileException exception) {
+            return List.of();
+        } catch (UncheckedIOException exception) {
+            throw exception.getCause();
         }
     }
 
@@ -45,22 +51,41 @@ public final class LocalDisk implements Disk {
 
     @Override
     public DiskFile openForWriting(String name) throws IOException {
+        createSubdirectories(name);
         return new LocalFile(openWritableChannel(name));
     }
 
     @Override
     public void renameFile(String sourceName, String targetName) throws IOException {
+        createSubdirectories(targetName);
         Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(directory.resolve(name));
+        String subdirectory = getSubdirectory(name);
+        if (!subdirectory.equals(ROOT)) {
+            // This fails, as intended, while the subdirectory has another file.
+            var _ = directory.resolve(subdirectory).toFile().delete();
+        }
     }
 
     @Override
-    public void syncDirectory() throws IOException {
-        syncPath(directory);
+    public void syncDirectory(String subdirectory) throws IOException {
+        Path path = directory.resolve(subdirectory);
+        if (subdirectory.equals(ROOT) || !Files.notExists(path)) {
+            syncPath(path);
+        } else {
+            syncDirectory(getSubdirectory(subdirectory));
+        }
+    }
+
+    @Override
+    public void evictCachedPages(String name) {
+        if ("Linux".equals(System.getProperty("os.name"))) {
+            PageCache.evictFile(directory.resolve(name));
+        }
     }
 
     @Override
@@ -105,6 +130,17 @@ public final class LocalDisk implements Disk {
     private FileChannel openWritableChannel(String name) throws IOException {
         return FileChannel.open(
                 directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    /** A missing root stays missing, because it may be on a volume that is not mounted. */
+    private void createSubdirectories(String name) throws IOException {
+        if (!getSubdirectory(name).equals(ROOT) && Files.isDirectory(directory)) {
+            createDirectoryDurably(directory.resolve(getSubdirectory(name)));
+        }
+    }
+
+    private static String getSubdirectory(String name) {
+        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
     }
 
     private static void createDirectoryDurably(Path path) throws IOException {

@@ -17,10 +17,10 @@ public final class ReadOnlyDisk implements Disk {
     }
 
     @Override
-    public List<String> listFiles() throws IOException {
+    public List<String> listFiles(String subdirectory) throws IOException {
         Set<String> names = new TreeSet<>();
         for (Disk directory : directories) {
-            names.addAll(directory.listFiles());
+            names.addAll(directory.listFiles(subdirectory));
         }
         return List.copyOf(names);
     }
@@ -54,7 +54,7 @@ public final class ReadOnlyDisk implements Disk {
     }
 
     @Override
-    public void syncDirectory() throws IOException {
+    public void syncDirectory(String subdirectory) throws IOException {
         throw createRefusal();
     }
 

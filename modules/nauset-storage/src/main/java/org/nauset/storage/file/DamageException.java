@@ -1,6 +1,7 @@
 package org.nauset.storage.file;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** A file that was durable is missing or fails a check. */
 public final class DamageException extends IOException {
@@ -10,9 +11,18 @@ public final class DamageException extends IOException {
     private final long number;
 
     public DamageException(FileKind kind, long number, String problem) {
-        super("file=" + kind.formatName(number) + " is damaged: " + problem);
+        this("file=" + kind.formatName(number) + " is damaged: " + problem, kind, number);
+    }
+
+    private DamageException(@Nullable String message, FileKind kind, long number) {
+        super(message);
         this.kind = kind;
         this.number = number;
+    }
+
+    /** The same damage, as a problem of the file that depends on the damaged one. */
+    public DamageException attributeTo(long dependentNumber) {
+        return new DamageException(getMessage(), kind, dependentNumber);
     }
 
     public FileKind getKind() {

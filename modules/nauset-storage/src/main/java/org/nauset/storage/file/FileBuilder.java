@@ -23,11 +23,15 @@ public final class FileBuilder {
         return offset;
     }
 
-    String getName() {
-        return kind.formatName(number);
+    FileKind getKind() {
+        return kind;
     }
 
-    Bytes getContent() {
+    long getNumber() {
+        return number;
+    }
+
+    public Bytes getContent() {
         return content.toBytes();
     }
 }

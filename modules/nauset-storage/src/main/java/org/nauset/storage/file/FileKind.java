@@ -1,22 +1,19 @@
 package org.nauset.storage.file;
 
-import java.io.IOException;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
-import org.nauset.storage.disk.Disk;
+import com.google.common.base.Strings;
 
-/** The kinds of file in a data directory. A name is a 12-digit number and the kind's suffix. */
+/** The kinds of file in a data or archive directory. A name is a 12-digit number and the kind's suffix. */
 public enum FileKind {
     SEGMENT(".log"),
+    /** The whole blocks of a fixed range of heights. */
+    BLOCKS(".blocks"),
+    /** Exists only as a temporary file: the blocks for one block file, in arrival order. */
+    STAGED_BLOCKS(".staged"),
     INDEX(".index"),
     SUMMARY(".summary"),
     SNAPSHOT(".snapshot"),
-    /** An empty file that tells the next start to drop the segment with this number; 0 denotes the snapshot. */
-    DAMAGE_MARKER(".damaged"),
-    QUARANTINE(".quarantine");
-
-    private static final Pattern NUMBER_PATTERN = Pattern.compile("[0-9]{12,18}");
+    /** Number 0 marks a directory as an archive. */
+    ARCHIVE_MARKER(".archive");
 
     private final String suffix;
 
@@ -25,21 +22,10 @@ public enum FileKind {
     }
 
     public String formatName(long number) {
-        String digits = Long.toString(number);
-        return "0".repeat(Math.max(0, 12 - digits.length())) + digits + suffix;
+        return Strings.padStart(Long.toString(number), 12, '0') + suffix;
     }
 
-    /** The numbers of the files of this kind on disk. */
-    public NavigableSet<Long> listNumbers(Disk disk) throws IOException {
-        NavigableSet<Long> numbers = new TreeSet<>();
-        for (String name : disk.listFiles()) {
-            if (name.endsWith(suffix)) {
-                String stem = name.substring(0, name.length() - suffix.length());
-                if (NUMBER_PATTERN.matcher(stem).matches()) {
-                    numbers.add(Long.parseLong(stem));
-                }
-            }
-        }
-        return numbers;
+    String getSuffix() {
+        return suffix;
     }
 }

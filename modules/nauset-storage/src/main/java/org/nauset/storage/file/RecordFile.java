@@ -3,7 +3,9 @@ package org.nauset.storage.file;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.DiskFile;
 
@@ -11,6 +13,8 @@ import org.nauset.storage.disk.DiskFile;
 public final class RecordFile implements Closeable {
     /** Holds about 20 units at the standard load, and fits in the processor's second-level cache. */
     private static final int SCAN_WINDOW_BYTES = 256 << 10;
+
+    private static final int MAX_READ_ATTEMPTS = 3;
 
     private final DiskFile file;
     private final FileKind kind;
@@ -23,7 +27,7 @@ public final class RecordFile implements Closeable {
 
     private long scanOffset;
 
-    RecordFile(DiskFile file, FileKind kind, long number) {
+    public RecordFile(DiskFile file, FileKind kind, long number) {
         this.file = file;
         this.kind = kind;
         this.number = number;
@@ -61,12 +65,63 @@ public final class RecordFile implements Closeable {
         return findRecord(offset);
     }
 
+    /** Like {@link #scanRecord}, for a record that must be valid. */
+    public StoredRecord scanValidRecord(long offset) throws IOException {
+        StoredRecord record = scanRecord(offset);
+        return record != null ? record : readRecord(offset);
+    }
+
+    /** Checks that the file consists of valid records, and returns its size. */
+    public long checkAllRecords() throws IOException {
+        long offset = 0;
+        for (long sizeBytes = getSize(); offset < sizeBytes; ) {
+            offset += scanValidRecord(offset).encoded().getLength();
+        }
+        return offset;
+    }
+
     public StoredRecord readRecord(long offset) throws IOException {
         StoredRecord record = offset < 0 ? null : findRecord(offset);
         if (record == null) {
             throw createRecordDamage(offset);
         }
         return record;
+    }
+
+    /** Compares the record at offset with its checksums, in parts of the size of buffer. Returns the record's size. */
+    public int checkRecord(long offset, byte[] buffer) throws IOException {
+        int recordBytes = findRecordBytes(offset);
+        int contentBytes = recordBytes - Integer.BYTES;
+        CRC32C checksum = new CRC32C();
+        for (int start = 0; start < contentBytes; start += buffer.length) {
+            long partOffset = offset + start;
+            int partBytes = Math.min(buffer.length, contentBytes - start);
+            checksum.update(runRead(partOffset, () -> file.readIntoBuffer(partOffset, partBytes, buffer))
+                    .toByteBuffer());
+        }
+        Bytes expectedChecksum = new ByteWriter(Integer.BYTES)
+                .writeInt((int) checksum.getValue())
+                .toBytes();
+        if (recordBytes < 0 || !readBytes(offset + contentBytes, Integer.BYTES).equals(expectedChecksum)) {
+            throw createRecordDamage(offset);
+        }
+        return recordBytes;
+    }
+
+    /** The offset after the record at offset: by its length if that is intact, or else that of the next valid record. */
+    public long skipRecord(long offset) throws IOException {
+        long sizeBytes = getSize();
+        for (long start = offset; start < sizeBytes; start++) {
+            int recordBytes = StoredRecord.findRecordBytes(
+                    Locations.createLocation(number, start), scanBytes(start, StoredRecord.HEADER_BYTES));
+            if (recordBytes > 0 && start == offset) {
+                return Math.min(start + recordBytes, sizeBytes);
+            }
+            if (recordBytes > 0 && start + recordBytes <= sizeBytes && findRecord(start) != null) {
+                return start;
+            }
+        }
+        return sizeBytes;
     }
 
     public DamageException createRecordDamage(long offset) {
@@ -126,12 +181,19 @@ public final class RecordFile implements Closeable {
     }
 
     private Bytes runRead(long offset, StoreTasks.DiskQuery<Bytes> read) throws IOException {
-        try {
-            return read.run();
-        } catch (ClosedChannelException exception) {
-            throw exception;
-        } catch (IOException exception) {
-            throw new DamageException(kind, number, "the read at offset=" + offset + " failed with " + exception);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read.run();
+            } catch (ClosedChannelException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                if (attempt == MAX_READ_ATTEMPTS) {
+                    throw new IOException(
+                            "reading file=" + kind.formatName(number) + " at offset=" + offset + " failed: "
+                                    + exception.getMessage(),
+                            exception);
+                }
+            }
         }
     }
 }

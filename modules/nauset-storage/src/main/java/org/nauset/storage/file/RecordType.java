@@ -10,13 +10,14 @@ public enum RecordType {
     SAFETY(4),
     UNIT(5),
     BUILT_BLOCK(6),
-    FETCHED_BLOCK(7),
+    WHOLE_BLOCK(7),
     SEAL(8),
     SNAPSHOT(9),
     POSTINGS(10),
     BUCKET(11),
     TABLE(12),
-    DIRECTORY(13);
+    DIRECTORY(13),
+    COVERAGE(14);
 
     private static final RecordType[] BY_CODE = values();
 

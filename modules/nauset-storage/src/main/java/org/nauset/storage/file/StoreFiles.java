@@ -2,40 +2,66 @@ package org.nauset.storage.file;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.NavigableSet;
 import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 
-/** Opens and creates the files of one directory. Each starts with a header that names its format and its owner. */
+/**
+ * Opens and creates the files of one log or one set of block files. Each starts with a header that names its format, its
+ * cluster and either its validator or the number of heights per block file.
+ */
 public final class StoreFiles {
-    /** For reading the directory of any validator of the cluster. */
+    /** For reading the log of any validator of the cluster. */
     public static final int ANY_VALIDATOR = -1;
 
-    public static final int FORMAT_VERSION = 1;
+    /** The version of new files. Every earlier one is read too. */
+    public static final int FORMAT_VERSION = 2;
 
-    /** The size of the header record: magic, version, cluster ID and validator index. */
+    /** The size of the header record. */
     public static final int HEADER_BYTES = StoredRecord.OVERHEAD_BYTES + 3 * Integer.BYTES + Digest.SIZE_BYTES;
 
     /** "NAUS" in ASCII. */
     private static final int MAGIC = 0x4E415553;
 
-    private static final String TEMPORARY_SUFFIX = ".tmp";
+    /** The header's last field. */
+    private record Parameter(String name, int value) {}
 
     private final Disk disk;
+    private final Genesis genesis;
     private final Digest clusterId;
-    private final int validatorIndex;
-    private final ProtocolParameters parameters;
+    private final FileKind dataKind;
+    private final Parameter parameter;
+    private final long firstNestedNumber;
 
-    public StoreFiles(Disk disk, Genesis genesis, int validatorIndex) {
+    private StoreFiles(Disk disk, Genesis genesis, FileKind dataKind, Parameter parameter, long firstNestedNumber) {
         this.disk = disk;
+        this.genesis = genesis;
         this.clusterId = genesis.computeSigningContext().clusterId();
-        this.validatorIndex = validatorIndex;
-        this.parameters = genesis.parameters();
+        this.dataKind = dataKind;
+        this.parameter = parameter;
+        this.firstNestedNumber = firstNestedNumber;
+    }
+
+    public static StoreFiles createForBlockFiles(Disk disk, StoreSettings settings) {
+        return new StoreFiles(
+                disk,
+                settings.genesis(),
+                FileKind.BLOCKS,
+                new Parameter("fileBlockCount", settings.fileBlockCount()),
+                0);
+    }
+
+    static StoreFiles createForLog(Disk disk, Genesis genesis, int validatorIndex, long firstNestedNumber) {
+        return new StoreFiles(
+                disk, genesis, FileKind.SEGMENT, new Parameter("validatorIndex", validatorIndex), firstNestedNumber);
+    }
+
+    public StoreFiles withDisk(Disk otherDisk) {
+        return new StoreFiles(otherDisk, genesis, dataKind, parameter, firstNestedNumber);
     }
 
     public Disk getDisk() {
@@ -43,31 +69,53 @@ public final class StoreFiles {
     }
 
     public ProtocolParameters getParameters() {
-        return parameters;
+        return genesis.parameters();
     }
 
-    public NavigableSet<Long> listNumbers(FileKind kind) throws IOException {
-        return kind.listNumbers(disk);
+    /** The kind of the files that hold the blocks. */
+    public FileKind getDataKind() {
+        return dataKind;
+    }
+
+    public String formatPath(FileKind kind, long number) {
+        String subdirectory = formatSubdirectory(kind, number);
+        return (subdirectory.equals(Disk.ROOT) ? "" : subdirectory + "/") + kind.formatName(number);
+    }
+
+    public boolean hasFile(FileKind kind, long number) throws IOException {
+        return disk.hasFile(formatPath(kind, number));
     }
 
     /**
-     * @throws DamageException if the file is missing or its header fails its checksum
+     * A damaged header is ignored, because every other record has its own checksum.
+     *
+     * @throws DamageException if the file is missing
      * @throws IOException if the header names another format, cluster or validator
      */
     public RecordFile openFile(FileKind kind, long number) throws IOException {
         RecordFile file;
         try {
-            file = new RecordFile(disk.openForReading(kind.formatName(number)), kind, number);
+            file = new RecordFile(disk.openForReading(formatPath(kind, number)), kind, number);
         } catch (NoSuchFileException exception) {
             throw new DamageException(kind, number, "the file is missing");
         }
         try {
-            checkHeader(
-                    kind.formatName(number), new ByteReader(file.readRecord(0).getBody()));
+            StoredRecord header = file.findRecord(0);
+            if (header != null) {
+                checkHeader(kind.formatName(number), new ByteReader(header.getBody()));
+            }
             return file;
         } catch (IOException | RuntimeException exception) {
             file.close();
             throw exception;
+        }
+    }
+
+    /** False if the segment is of format 1, or its header is damaged. */
+    public boolean hasCurrentFormat(long segment) throws IOException {
+        try (RecordFile file = openFile(FileKind.SEGMENT, segment)) {
+            StoredRecord header = file.findRecord(0);
+            return header != null && header.getBody().toByteBuffer().getInt(Integer.BYTES) == FORMAT_VERSION;
         }
     }
 
@@ -78,59 +126,79 @@ public final class StoreFiles {
                 writer -> writer.writeInt(MAGIC)
                         .writeInt(FORMAT_VERSION)
                         .writeDigest(clusterId)
-                        .writeInt(validatorIndex));
+                        .writeInt(parameter.value()));
         return builder;
     }
 
     /** Creates or replaces a file atomically and durably, and returns its size. */
     public long publishFile(FileBuilder builder) throws IOException {
-        Bytes content = builder.getContent();
-        try (DiskFile file = disk.openForWriting(formatTemporaryName(builder.getName()))) {
+        String temporaryName = formatTemporaryName(builder.getKind(), builder.getNumber());
+        try (DiskFile file = disk.openForWriting(temporaryName)) {
             file.truncate(0);
-            file.write(0, content);
-        }
-        commitTemporaryFile(disk, builder.getName());
-        return content.getLength();
-    }
-
-    public static String formatTemporaryName(String name) {
-        return name + TEMPORARY_SUFFIX;
-    }
-
-    /** Makes the temporary file of name durable under that name. */
-    public static void commitTemporaryFile(Disk targetDisk, String name) throws IOException {
-        try (DiskFile file = targetDisk.openForWriting(formatTemporaryName(name))) {
+            file.write(0, builder.getContent());
             file.sync();
         }
-        targetDisk.renameFile(formatTemporaryName(name), name);
-        targetDisk.syncDirectory();
+        commitTemporaryFile(temporaryName, builder.getKind(), builder.getNumber());
+        return builder.getContent().getLength();
+    }
+
+    /** Temporary files lie in the root, where a start finds them without listing the subdirectories. */
+    public static String formatTemporaryName(FileKind kind, long number) {
+        return kind.formatName(number) + ".tmp";
+    }
+
+    /** Durably renames a file whose content is durable. */
+    public void commitTemporaryFile(String temporaryName, FileKind kind, long number) throws IOException {
+        disk.renameFile(temporaryName, formatPath(kind, number));
+        syncDirectoryOf(kind, number);
+    }
+
+    public void syncDirectoryOf(FileKind kind, long number) throws IOException {
+        disk.syncDirectory(formatSubdirectory(kind, number));
     }
 
     public void deleteFile(FileKind kind, long number) throws IOException {
-        disk.deleteFile(kind.formatName(number));
+        disk.deleteFile(formatPath(kind, number));
     }
 
-    public void deleteTemporaryFiles() throws IOException {
-        for (String name : disk.listFiles()) {
-            if (name.endsWith(TEMPORARY_SUFFIX)) {
-                disk.deleteFile(name);
-            }
+    public void deleteFileDurably(FileKind kind, long number) throws IOException {
+        if (hasFile(kind, number)) {
+            deleteFile(kind, number);
+            syncDirectoryOf(kind, number);
         }
     }
 
-    /** Records damage durably, so that the next start repairs it. */
-    public void createDamageMarker(DamageException damage) throws IOException {
-        long number = damage.getKind() == FileKind.SEGMENT ? damage.getNumber() : 0;
-        disk.openForWriting(FileKind.DAMAGE_MARKER.formatName(number)).close();
-        disk.syncDirectory();
+    public void deleteTemporaryFiles(FileListing listing) throws IOException {
+        for (String name : listing.temporaryNames()) {
+            disk.deleteFile(name);
+        }
+    }
+
+    /** Frees the page cache of a segment or block file. */
+    public void evictDataFile(long number) {
+        disk.evictCachedPages(formatPath(dataKind, number));
+    }
+
+    private String formatSubdirectory(FileKind kind, long number) {
+        return switch (kind) {
+            case SNAPSHOT, ARCHIVE_MARKER, STAGED_BLOCKS -> Disk.ROOT;
+            case SUMMARY ->
+                formatSubdirectory(
+                        dataKind, FileGroup.decodeSummaryNumber(number).getLastNumber());
+            case SEGMENT, BLOCKS, INDEX ->
+                number < firstNestedNumber
+                        ? Disk.ROOT
+                        : FileListing.formatSubdirectory(number / FileListing.NUMBERS_PER_SUBDIRECTORY);
+        };
     }
 
     private void checkHeader(String name, ByteReader header) throws IOException {
         checkHeaderField(name, "magic", header.readInt(), MAGIC);
-        checkHeaderField(name, "formatVersion", header.readInt(), FORMAT_VERSION);
+        int version = header.readInt();
+        checkHeaderField(name, "formatVersion", version, Math.clamp(version, 1, FORMAT_VERSION));
         checkHeaderField(name, "clusterId", header.readDigest(), clusterId);
-        if (validatorIndex != ANY_VALIDATOR) {
-            checkHeaderField(name, "validatorIndex", header.readInt(), validatorIndex);
+        if (parameter.value() != ANY_VALIDATOR) {
+            checkHeaderField(name, parameter.name(), header.readInt(), parameter.value());
         }
     }
 

@@ -2,6 +2,9 @@ package org.nauset.storage.file;
 
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,10 +14,15 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
+import org.nauset.storage.disk.Disk;
+import org.nauset.storage.disk.DiskFullException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the store's disk work, stops all of it at the first failure, and reports that failure once. */
+/**
+ * Runs the store's disk work, stops all of it at the first failure, and reports that failure once. A full disk is no
+ * failure: the task waits, with all later ones of its executor, and runs again. So every task must be repeatable.
+ */
 public final class StoreTasks {
     /** Disk work without a result. */
     public interface DiskTask {
@@ -28,8 +36,11 @@ public final class StoreTasks {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreTasks.class);
 
-    private final StoreFiles files;
+    private final Disk disk;
     private final StoreExecutors executors;
+    private final TaskQueue writeQueue;
+    private final TaskQueue syncQueue;
+    private final TaskQueue indexQueue;
     private final AtomicBoolean hasFailed = new AtomicBoolean();
 
     /** Tasks share it, and closing takes it exclusively. */
@@ -37,21 +48,51 @@ public final class StoreTasks {
 
     private volatile boolean isClosed;
 
-    public StoreTasks(StoreFiles files, StoreExecutors executors) {
-        this.files = files;
+    public StoreTasks(Disk disk, StoreExecutors executors) {
+        this.disk = disk;
+        writeQueue = new TaskQueue(executors.writeExecutor());
+        syncQueue = new TaskQueue(executors.syncExecutor());
+        indexQueue = new TaskQueue(executors.indexExecutor());
         this.executors = executors;
     }
 
     public void submitWrite(DiskTask task) {
-        submitTask(executors.writeExecutor(), () -> runTask(task));
+        writeQueue.addTask(task);
     }
 
     public void submitSync(DiskTask task) {
-        submitTask(executors.syncExecutor(), () -> runTask(task));
+        syncQueue.addTask(task);
     }
 
     public void submitBackground(DiskTask task) {
-        submitTask(executors.indexExecutor(), () -> runTask(task));
+        indexQueue.addTask(task);
+    }
+
+    /** Runs task on the index executor, ahead of the tasks that wait for space. */
+    public void submitMeasurement(DiskTask task) {
+        submitTask(executors.indexExecutor(), () -> runTask(() -> runUnlessClosed(task)));
+    }
+
+    public void submitHistory(DiskTask task) {
+        submitTask(executors.historyExecutor(), () -> runTask(() -> runUnlessClosed(task)));
+    }
+
+    /** Closing the store does not wait for task, because the archive may hang. */
+    public void submitArchive(DiskTask task) {
+        submitTask(executors.archiveExecutor(), () -> runTask(task));
+    }
+
+    public Executor getArchiveReadExecutor() {
+        return executors.archiveReadExecutor();
+    }
+
+    /** True if a task has failed for lack of space, and has not succeeded since. */
+    public boolean isWaitingForSpace() {
+        return writeQueue.isWaitingForSpace || syncQueue.isWaitingForSpace || indexQueue.isWaitingForSpace;
+    }
+
+    public void retryWaitingTasks() {
+        List.of(writeQueue, syncQueue, indexQueue).forEach(TaskQueue::retryTasks);
     }
 
     public void submitCallback(Runnable callback) {
@@ -69,7 +110,7 @@ public final class StoreTasks {
             return query.run();
         } catch (ClosedByInterruptException exception) {
             // Each read has its own file handle, so an interrupt affects no other thread.
-            throw new StorageException("a read in directory=" + files.getDisk() + " was interrupted", exception);
+            throw new StorageException("a read in directory=" + disk + " was interrupted", exception);
         } catch (IOException | MalformedException exception) {
             throw reportFailure(exception);
         }
@@ -104,29 +145,26 @@ public final class StoreTasks {
 
     private void runTask(DiskTask task) {
         try {
-            closeLock.readLock().lock();
-            try {
-                if (isRunning()) {
-                    task.run();
-                }
-            } finally {
-                closeLock.readLock().unlock();
-            }
+            task.run();
         } catch (IOException | RuntimeException | Error failure) {
             reportFailure(failure);
+        }
+    }
+
+    private void runUnlessClosed(DiskTask task) throws IOException {
+        closeLock.readLock().lock();
+        try {
+            if (isRunning()) {
+                task.run();
+            }
+        } finally {
+            closeLock.readLock().unlock();
         }
     }
 
     private StorageException reportFailure(Throwable cause) {
         StorageException failure = createException(cause);
         if (!isClosed && !hasFailed.getAndSet(true)) {
-            if (cause instanceof DamageException damage) {
-                try {
-                    files.createDamageMarker(damage);
-                } catch (IOException exception) {
-                    failure.addSuppressed(exception);
-                }
-            }
             executors.fatalErrorHandler().accept(failure);
         }
         return failure;
@@ -134,8 +172,48 @@ public final class StoreTasks {
 
     private StorageException createException(Throwable cause) {
         String problem = cause instanceof DamageException
-                ? cause.getMessage() + "; restart the validator to drop the damaged data and recover from its peers"
+                ? cause.getMessage() + "; restart the validator to recover from its peers"
                 : cause.toString();
-        return new StorageException("storage in directory=" + files.getDisk() + " failed: " + problem, cause);
+        return new StorageException("storage in directory=" + disk + " failed: " + problem, cause);
+    }
+
+    /** The tasks of one executor, in order. */
+    private final class TaskQueue {
+        private final Executor executor;
+
+        /** Belongs to the executor. Bounded, because the core appends no unit or block while the disk is full. */
+        private final Queue<DiskTask> tasks = new ArrayDeque<>();
+
+        private volatile boolean isWaitingForSpace;
+
+        TaskQueue(Executor executor) {
+            this.executor = executor;
+        }
+
+        void addTask(DiskTask task) {
+            submitTask(executor, () -> {
+                tasks.add(task);
+                if (!isWaitingForSpace) {
+                    runTask(this::runQueuedTasks);
+                }
+            });
+        }
+
+        void retryTasks() {
+            if (isWaitingForSpace) {
+                submitTask(executor, () -> runTask(this::runQueuedTasks));
+            }
+        }
+
+        private void runQueuedTasks() throws IOException {
+            try {
+                for (; !tasks.isEmpty(); tasks.remove()) {
+                    runUnlessClosed(tasks.element());
+                }
+                isWaitingForSpace = false;
+            } catch (DiskFullException exception) {
+                isWaitingForSpace = true;
+            }
+        }
     }
 }

@@ -11,17 +11,18 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.file.FileBuilder;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoredRecord;
-import org.nauset.storage.log.SegmentTable;
+import org.nauset.storage.log.FileTable;
 
 /**
  * An index or summary file. It holds postings records, one bucket record of client ranges for each first byte of a client
- * ID, the segment table and, last, a fixed-size directory of offsets. A summary has only buckets and the directory.
+ * ID, the table and, last, a fixed-size directory of offsets. A summary has no postings, and its coverage as its table.
  */
 final class IndexFile implements Closeable {
     private static final int BUCKET_COUNT = 256;
@@ -29,13 +30,17 @@ final class IndexFile implements Closeable {
     private static final int DIRECTORY_BYTES = StoredRecord.OVERHEAD_BYTES + (BUCKET_COUNT + 1) * Integer.BYTES;
 
     private final RecordFile file;
+    private final FileKind kind;
+    private final long number;
 
     IndexFile(StoreFiles files, FileKind kind, long number) throws IOException {
+        this.kind = kind;
+        this.number = number;
         file = files.openFile(kind, number);
     }
 
     /** Returns the file's size. */
-    static long writeIndex(StoreFiles files, SegmentTable table, MemoryRun run) throws IOException {
+    static long writeIndex(StoreFiles files, FileTable table, MemoryRun run) throws IOException {
         FileBuilder builder = files.createBuilder(FileKind.INDEX, table.number());
         List<ClientRange> ranges = new ArrayList<>();
         for (PostingChunk chunk : run.getChunks()) {
@@ -46,18 +51,34 @@ final class IndexFile implements Closeable {
         return files.publishFile(builder);
     }
 
-    static void writeSummary(StoreFiles files, long number, Collection<ClientRange> ranges) throws IOException {
+    static void writeSummary(StoreFiles files, long number, Coverage coverage, Collection<ClientRange> ranges)
+            throws IOException {
         FileBuilder builder = files.createBuilder(FileKind.SUMMARY, number);
-        addDirectory(builder, ranges, 0);
+        addDirectory(builder, ranges, builder.addRecord(RecordType.COVERAGE, coverage::write));
         files.publishFile(builder);
     }
 
-    long getSize() throws IOException {
-        return file.getSize();
+    FileTable readTable() throws IOException {
+        FileTable table =
+                file.readRecord(readDirectory().get(TABLE_SLOT)).decodeBody(RecordType.TABLE, FileTable::read);
+        MalformedException.checkRange("number", table.number(), number, number);
+        table.blocks().forEach(row -> MalformedException.checkRange("fileNumber", row.getFileNumber(), number, number));
+        return table;
     }
 
-    SegmentTable readTable() throws IOException {
-        return file.readRecord(readDirectory().get(TABLE_SLOT)).decodeBody(RecordType.TABLE, SegmentTable::read);
+    /** @throws MalformedException for a summary of format 1, which has no coverage */
+    Coverage readCoverage() throws IOException {
+        if (kind == FileKind.SUMMARY) {
+            return file.readRecord(readDirectory().get(TABLE_SLOT)).decodeBody(RecordType.COVERAGE, Coverage::read);
+        }
+        FileTable table = readTable();
+        return Coverage.create(number, table.blocks(), table.sizeBytes() + file.getSize());
+    }
+
+    /** Returns the file's size. */
+    long checkRecords() throws IOException {
+        readDirectory();
+        return file.checkAllRecords();
     }
 
     List<ClientRange> readAllRanges() throws IOException {

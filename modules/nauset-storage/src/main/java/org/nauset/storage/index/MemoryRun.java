@@ -1,5 +1,6 @@
 package org.nauset.storage.index;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,12 +8,19 @@ import java.util.Map;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.storage.file.DamageException;
+import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.log.BlockReader;
+import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.log.BlockRow;
+import org.nauset.storage.log.FileTable;
+import org.nauset.storage.log.LogCursor;
 
-/** The postings of a segment that has no index file yet. Thread-safe. */
-final class MemoryRun {
+/** The postings of a segment or block file that has no index file yet. Thread-safe. */
+public final class MemoryRun {
     private final Map<Digest, List<PostingChunk>> chunksByClient = new LinkedHashMap<>();
 
-    synchronized void addEntries(List<Entry> entries) {
+    public synchronized void addEntries(List<Entry> entries) {
         for (Entry entry : entries) {
             List<PostingChunk> chunks =
                     chunksByClient.computeIfAbsent(entry.clientId(), clientId -> new ArrayList<>(1));
@@ -23,7 +31,24 @@ final class MemoryRun {
         }
     }
 
-    synchronized long findPosition(EntryKey key) {
+    /** Adds the entries of the blocks of table that are not damaged, and returns the table of those blocks. */
+    public FileTable addReadableBlocks(StoreFiles files, FileTable table, BlockReader<BlockContent> reader)
+            throws IOException {
+        List<BlockRow> readableRows = new ArrayList<>();
+        try (LogCursor cursor = new LogCursor(files)) {
+            for (BlockRow row : table.blocks()) {
+                try {
+                    addEntries(reader.readRow(cursor, row).entries());
+                    readableRows.add(row);
+                } catch (DamageException damage) {
+                    // The block is missing from the result, which is how the store records its loss.
+                }
+            }
+        }
+        return table.withBlocks(readableRows);
+    }
+
+    public synchronized long findPosition(EntryKey key) {
         for (PostingChunk chunk : chunksByClient.getOrDefault(key.clientId(), List.of())) {
             long position = chunk.createRange(0).mayContain(key)
                     ? PostingChunk.findPosition(chunk.getPostings(), key)

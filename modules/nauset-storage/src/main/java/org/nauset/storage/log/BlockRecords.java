@@ -18,32 +18,45 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.storage.file.DamageException;
-import org.nauset.storage.file.FileKind;
-import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
+import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.file.StoredRecord;
 import org.nauset.storage.file.Varints;
 
 /**
- * The bodies of block records. Both kinds hold the checkpoint, the entry sources and the batch. A fetched block has no
- * sources and continues with its whole entries; a built block continues with what its units lack: each entry's member
+ * The bodies of block records. Both kinds hold the checkpoint, the entry sources and the batch. A whole block has no
+ * sources and continues with its entries; a built block continues with what its units lack: each entry's member
  * index and ordinal.
  */
 public final class BlockRecords {
     /** A decoded block whose content has not been compared with its checkpoint. */
-    public record BlockContent(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries) {}
+    public record BlockContent(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries) {
+        public BlockContent(CertifiedBlock block) {
+            this(block.checkpoint(), block.batch(), block.entries());
+        }
+
+        public long getHeight() {
+            return checkpoint.header().height();
+        }
+
+        /** The approximate size of the block with its payloads. */
+        public int estimateBytes() {
+            return Math.toIntExact(estimateBodyBytes(this, BYTES_PER_WHOLE_ENTRY)
+                    + checkpoint.header().payloadBytes());
+        }
+    }
 
     /** Buffer estimates; a longer body only costs a copy. */
     private static final int FIXED_BYTES = 512;
 
     private static final int BYTES_PER_UNIT = 128;
     private static final int BYTES_PER_BUILT_ENTRY = 7;
-    private static final int BYTES_PER_FETCHED_ENTRY = 56;
+    private static final int BYTES_PER_WHOLE_ENTRY = 56;
 
     private BlockRecords() {}
 
     /** Returns the record's location. */
-    public static long appendBuiltBlock(LogWriter log, CertifiedBlock block, List<EntrySource> sources) {
+    public static long appendBuiltBlock(LogWriter log, BlockContent block, List<EntrySource> sources) {
         int sourceEntryCount = sources.stream()
                 .mapToInt(source -> source.includedInstructions().cardinality())
                 .sum();
@@ -62,13 +75,15 @@ public final class BlockRecords {
     }
 
     /** Returns the record's location. */
-    public static long appendFetchedBlock(LogWriter log, CertifiedBlock block) {
-        int expectedBytes = Math.toIntExact(estimateBodyBytes(block, BYTES_PER_FETCHED_ENTRY)
-                + block.getHeader().payloadBytes());
-        return log.appendRecord(RecordType.FETCHED_BLOCK, expectedBytes, writer -> {
-            writePrefix(block, List.of(), writer);
-            block.entries().forEach(entry -> entry.write(writer));
-        });
+    public static long appendWholeBlock(LogWriter log, BlockContent block) {
+        return log.appendRecord(
+                RecordType.WHOLE_BLOCK, block.estimateBytes(), writer -> writeWholeBlock(block, writer));
+    }
+
+    /** The result depends on the block alone, so it is the same at every validator. */
+    public static void writeWholeBlock(BlockContent block, ByteWriter writer) {
+        writePrefix(block, List.of(), writer);
+        block.entries().forEach(entry -> entry.write(writer));
     }
 
     static BlockRow readRow(StoredRecord record) {
@@ -77,25 +92,67 @@ public final class BlockRecords {
     }
 
     /** Reads a block, hashes it and compares it with its checkpoint's header. */
-    public static CertifiedBlock readBlock(LogCursor cursor, long location) throws IOException {
-        try {
-            BlockContent content = readContent(cursor, location);
+    public static CertifiedBlock readBlock(LogCursor cursor, BlockRow row) throws IOException {
+        return verifyRecord(cursor, row, cursor.readRecord(row.location()));
+    }
+
+    /** Like {@link #readBlock}, for a record that the caller has read. */
+    public static CertifiedBlock verifyRecord(LogCursor cursor, BlockRow row, StoredRecord record) throws IOException {
+        return runDecoder(cursor, row, () -> {
+            BlockContent content = decodeContent(cursor, row, record);
             return CertifiedBlock.verifyContent(content.checkpoint(), content.batch(), content.entries());
+        });
+    }
+
+    public static BlockContent readVerifiedContent(LogCursor cursor, BlockRow row) throws IOException {
+        return new BlockContent(readBlock(cursor, row));
+    }
+
+    /** Reads a block without hashing it. */
+    public static BlockContent readContent(LogCursor cursor, BlockRow row) throws IOException {
+        return runDecoder(cursor, row, () -> decodeContent(cursor, row, cursor.readRecord(row.location())));
+    }
+
+    /** Compares a block's records with their checksums, through buffer. Returns the bytes read. */
+    public static long checkRecords(LogCursor cursor, BlockRow row, byte[] buffer) throws IOException {
+        if (row.sourceSegments().isEmpty()) {
+            return cursor.checkRecord(row.location(), buffer);
+        }
+        return runDecoder(cursor, row, () -> {
+            ByteReader reader = new ByteReader(cursor.readRecord(row.location()).getBody());
+            long totalBytes = reader.getRemainingBytes();
+            Checkpoint.read(reader);
+            for (long location : readSources(reader).stream()
+                    .mapToLong(EntrySource::unitLocation)
+                    .sorted()
+                    .toArray()) {
+                totalBytes += cursor.checkRecord(location, buffer);
+            }
+            return totalBytes;
+        });
+    }
+
+    /** A record with valid checksums and malformed content is damage too. */
+    private static <T> T runDecoder(LogCursor cursor, BlockRow row, StoreTasks.DiskQuery<T> decoder)
+            throws IOException {
+        try {
+            return decoder.run();
         } catch (MalformedException exception) {
             throw new DamageException(
-                    FileKind.SEGMENT, Locations.getSegment(location), String.valueOf(exception.getMessage()));
+                    cursor.getDataKind(), row.getFileNumber(), String.valueOf(exception.getMessage()));
         }
     }
 
-    public static BlockContent readContent(LogCursor cursor, long location) throws IOException {
-        StoredRecord record = cursor.readRecord(location);
+    /** Like {@link #readContent}, for a record that the caller has read. */
+    public static BlockContent decodeContent(LogCursor cursor, BlockRow row, StoredRecord record) throws IOException {
         ByteReader reader = new ByteReader(record.getBody());
         Checkpoint checkpoint = Checkpoint.read(reader);
         List<EntrySource> sources = readSources(reader);
         List<BatchUnit> batch = BatchUnit.readBatch(reader);
         BlockHeader header = checkpoint.header();
+        MalformedException.checkRange("height", header.height(), row.height(), row.height());
         List<Entry> entries = new ArrayList<>(Math.min(header.entryCount(), reader.getRemainingBytes()));
-        if (record.getType() == RecordType.FETCHED_BLOCK) {
+        if (record.getType() == RecordType.WHOLE_BLOCK) {
             for (long position = header.firstPosition(); position < header.getEndPosition(); position++) {
                 entries.add(Entry.read(reader, position));
             }
@@ -130,7 +187,7 @@ public final class BlockRecords {
                 envelope.getPayloads().get(payloadIndex));
     }
 
-    private static void writePrefix(CertifiedBlock block, List<EntrySource> sources, ByteWriter writer) {
+    private static void writePrefix(BlockContent block, List<EntrySource> sources, ByteWriter writer) {
         block.checkpoint().write(writer);
         writer.writeList(
                 sources,
@@ -146,7 +203,7 @@ public final class BlockRecords {
                         input.readLong(), BitSet.valueOf(input.readBytes().toByteBuffer())));
     }
 
-    private static int estimateBodyBytes(CertifiedBlock block, int bytesPerEntry) {
+    private static int estimateBodyBytes(BlockContent block, int bytesPerEntry) {
         return FIXED_BYTES
                 + block.batch().size() * BYTES_PER_UNIT
                 + block.entries().size() * bytesPerEntry;

@@ -38,8 +38,12 @@ public record BlockRow(long height, long firstPosition, int entryCount, long loc
                 .writeList(sourceSegments, (number, output) -> output.writeLong(number));
     }
 
-    public long getSegment() {
+    public long getFileNumber() {
         return Locations.getSegment(location);
+    }
+
+    public boolean hasPosition(long position) {
+        return firstPosition <= position && position < getEndPosition();
     }
 
     public long getEndPosition() {

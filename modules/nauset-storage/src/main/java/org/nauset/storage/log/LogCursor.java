@@ -44,6 +44,17 @@ public final class LogCursor implements Closeable {
         return record != null ? record : readRecord(location);
     }
 
+    /** Compares a record with its checksums, through buffer. Returns the bytes read. */
+    int checkRecord(long location, byte[] buffer) throws IOException {
+        return unwrittenRecords.containsKey(location)
+                ? 0
+                : openSegmentOf(location).checkRecord(Locations.getOffset(location), buffer);
+    }
+
+    FileKind getDataKind() {
+        return files.getDataKind();
+    }
+
     ProtocolParameters getParameters() {
         return files.getParameters();
     }
@@ -60,7 +71,7 @@ public final class LogCursor implements Closeable {
         if (openFile == null || openSegment != Locations.getSegment(location)) {
             close();
             openSegment = Locations.getSegment(location);
-            openFile = files.openFile(FileKind.SEGMENT, openSegment);
+            openFile = files.openFile(files.getDataKind(), openSegment);
         }
         return openFile;
     }

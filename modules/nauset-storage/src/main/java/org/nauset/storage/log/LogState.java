@@ -2,59 +2,74 @@ package org.nauset.storage.log;
 
 import java.nio.charset.StandardCharsets;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.storage.file.Locations;
 
 /**
  * The small state that survives all pruning. Every segment starts with a copy, so start-up reads it from the newest
  * segment alone.
  *
  * @param retained where the retained log begins
- * @param firstReplaySegment earlier units are not replayed, because damage removed units that they may depend on
+ * @param replayLocation earlier units are not replayed: they are below the floor, or precede damage
  * @param requiredHeight a snapshot and the blocks after it must reach this height, or data has been lost
- * @param droppedSegments numbers from the first retained segment onward that are known to have no file
+ * @param droppedSegments numbers that format 1 left without a file
  */
 public record LogState(
         RetainedRange retained,
-        long firstReplaySegment,
+        long replayLocation,
         long requiredHeight,
-        NavigableSet<Long> droppedSegments,
-        NavigableMap<String, Bytes> safetyRecords) {
+        LongRanges droppedSegments,
+        NavigableMap<String, Bytes> safetyRecords,
+        HistoryProgress progress) {
 
     public static LogState createEmpty(long firstSegment) {
-        return new LogState(new RetainedRange(firstSegment, 1, 0), 0, 0, new TreeSet<>(), new TreeMap<>());
+        RetainedRange retained = new RetainedRange(firstSegment, 1, 0);
+        return new LogState(retained, 0, 0, LongRanges.EMPTY, new TreeMap<>(), HistoryProgress.createInitial(retained));
     }
 
     public static LogState read(ByteReader reader) {
+        RetainedRange retained = RetainedRange.read(reader);
+        long replaySegment = reader.readCounter("replaySegment");
         LogState state = new LogState(
-                new RetainedRange(
-                        reader.readCounter("firstSegment"),
-                        reader.readCounter("firstHeight"),
-                        reader.readCounter("firstPosition")),
+                retained,
+                SegmentFormat.getFirstLocation(replaySegment),
                 reader.readLong(),
-                reader.readLong(),
-                new TreeSet<>(reader.readList("droppedSegmentCount", Integer.MAX_VALUE, ByteReader::readLong)),
-                new TreeMap<>());
+                LongRanges.ofValues(reader
+                        .readList(
+                                "droppedSegmentCount", Integer.MAX_VALUE, input -> input.readCounter("droppedSegment"))
+                        .stream()
+                        .mapToLong(Long::longValue)),
+                new TreeMap<>(),
+                HistoryProgress.createInitial(retained));
         for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
             state.readSafetyRecord(reader);
         }
-        return state;
+        // Format 1 ends here.
+        return reader.getRemainingBytes() == 0
+                ? state
+                : state.withReplayLocation(Locations.createLocation(replaySegment, reader.readLong()))
+                        .withHistory(retained, HistoryProgress.read(reader));
     }
 
     public void write(ByteWriter writer) {
-        writer.writeLong(retained.firstSegment())
-                .writeLong(retained.firstHeight())
-                .writeLong(retained.firstPosition())
-                .writeLong(firstReplaySegment)
+        long replaySegment = Locations.getSegment(replayLocation);
+        retained.write(writer);
+        writer.writeLong(replaySegment)
                 .writeLong(requiredHeight)
                 .writeList(
-                        droppedSegments.tailSet(retained.firstSegment()), (number, output) -> output.writeLong(number))
+                        droppedSegments
+                                .intersect(LongRanges.from(replaySegment))
+                                .streamValues()
+                                .boxed()
+                                .toList(),
+                        (number, output) -> output.writeLong(number))
                 .writeInt(safetyRecords.size());
         safetyRecords.forEach((key, value) -> writeSafetyRecord(key, value, writer));
+        progress.write(writer.writeLong(Locations.getOffset(replayLocation)));
     }
 
     public static void writeSafetyRecord(String key, Bytes value, ByteWriter writer) {
@@ -71,15 +86,15 @@ public record LogState(
         safetyRecords.put(key, Bytes.wrap(value.toByteArray()));
     }
 
-    public LogState withRetained(RetainedRange range) {
-        return new LogState(range, firstReplaySegment, requiredHeight, droppedSegments, safetyRecords);
+    public LogState withHistory(RetainedRange range, HistoryProgress newProgress) {
+        return new LogState(range, replayLocation, requiredHeight, droppedSegments, safetyRecords, newProgress);
     }
 
-    public LogState withFirstReplaySegment(long segment) {
-        return new LogState(retained, segment, requiredHeight, droppedSegments, safetyRecords);
+    public LogState withReplayLocation(long location) {
+        return new LogState(retained, location, requiredHeight, droppedSegments, safetyRecords, progress);
     }
 
     public LogState withRequiredHeight(long height) {
-        return new LogState(retained, firstReplaySegment, height, droppedSegments, safetyRecords);
+        return new LogState(retained, replayLocation, height, droppedSegments, safetyRecords, progress);
     }
 }

@@ -108,8 +108,7 @@ public final class LogWriter {
     public long rollSegment() {
         appendRecord(RecordType.SEAL, 0, writer -> {});
         long sizeBytes = Locations.getOffset(endLocation);
-        endLocation =
-                Locations.createLocation(Locations.getSegment(endLocation) + 1, SegmentFormat.FIRST_RECORD_OFFSET);
+        endLocation = SegmentFormat.getFirstLocation(Locations.getSegment(endLocation) + 1);
         return sizeBytes;
     }
 

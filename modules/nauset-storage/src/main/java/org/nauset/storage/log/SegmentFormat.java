@@ -18,6 +18,10 @@ public final class SegmentFormat {
 
     private SegmentFormat() {}
 
+    public static long getFirstLocation(long segment) {
+        return Locations.createLocation(segment, FIRST_RECORD_OFFSET);
+    }
+
     /** Durably creates a segment without records. */
     public static void createSegment(StoreFiles files, long number) throws IOException {
         FileBuilder builder = files.createBuilder(FileKind.SEGMENT, number);
@@ -26,7 +30,7 @@ public final class SegmentFormat {
     }
 
     public static DiskFile openForWriting(StoreFiles files, long number) throws IOException {
-        return files.getDisk().openForWriting(FileKind.SEGMENT.formatName(number));
+        return files.getDisk().openForWriting(files.formatPath(FileKind.SEGMENT, number));
     }
 
     /** Declares that the log before endLocation, earlier segments included, is durable. Call it after the fsync. */
@@ -41,10 +45,16 @@ public final class SegmentFormat {
                         writer -> writer.writeLong(Locations.getOffset(endLocation))));
     }
 
-    /** The offset below which the segment was durable, or 0 if that is unknown. */
+    /**
+     * The offset below which the segment was durable, or 0 if that is unknown. If the header is damaged too, the first
+     * sector may have been erased, so that the records look torn; then all of the segment counts as durable.
+     */
     public static long readSyncPoint(RecordFile file) throws IOException {
         StoredRecord record = file.findRecord(SYNC_POINT_OFFSET);
-        return record == null ? 0 : record.decodeBody(RecordType.SYNC_POINT, ByteReader::readLong);
+        if (record == null) {
+            return file.findRecord(0) == null ? Long.MAX_VALUE : 0;
+        }
+        return record.decodeBody(RecordType.SYNC_POINT, ByteReader::readLong);
     }
 
     public static void writeRecord(DiskFile file, StoredRecord record) throws IOException {

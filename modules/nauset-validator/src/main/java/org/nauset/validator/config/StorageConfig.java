@@ -2,37 +2,60 @@ package org.nauset.validator.config;
 
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.LocalDisk;
 
 /**
- * Where a validator stores its log, and how much of it.
+ * Where a validator stores its history, and how much of it.
  *
- * @param retentionBytes the log size above which the oldest blocks leave dataDirectory, or StoreSettings.UNLIMITED_RETENTION
- * @param archiveDirectory receives what retention removes; null deletes it
+ * @param retentionBytes the size above which the oldest blocks leave dataDirectory, or StoreSettings.UNLIMITED_RETENTION
+ * @param archiveDirectory receives every block from archiveFirstHeight on; null if there is no archive
  * @param minFreeDiskBytes the free space below which submissions are refused
  */
 public record StorageConfig(
         Path dataDirectory,
         long retentionBytes,
         @Nullable Path archiveDirectory,
+        long archiveFirstHeight,
         long minFreeDiskBytes,
-        long blockCacheBytes) {
+        long blockCacheBytes,
+        long scrubBytesPerSecond) {
 
     private static final long MIN_RETENTION_BYTES = 1L << 20;
 
     static StorageConfig read(ConfigFile config) {
-        long retentionBytes = config.getLong(
-                "retention_bytes", StoreSettings.UNLIMITED_RETENTION, MIN_RETENTION_BYTES, Long.MAX_VALUE);
-        Path archiveDirectory = config.hasKey("archive_directory") ? config.getPath("archive_directory") : null;
-        if (archiveDirectory != null && retentionBytes == StoreSettings.UNLIMITED_RETENTION) {
-            throw config.createError("archive_directory", "has no effect without retention_bytes");
+        Path dataDirectory = config.getPath("data_directory", "data").normalize();
+        Path archiveDirectory = config.hasKey("archive_directory")
+                ? config.getPath("archive_directory").normalize()
+                : null;
+        if (archiveDirectory != null && archiveDirectory.startsWith(dataDirectory)) {
+            throw config.createError(
+                    "archive_directory", "would be lost with the data; expected a path outside data_directory");
+        }
+        if (archiveDirectory == null && config.hasKey("archive_first_height")) {
+            throw config.createError("archive_first_height", "has no effect without archive_directory");
         }
         return new StorageConfig(
-                config.getPath("data_directory", "data").normalize(),
-                retentionBytes,
+                dataDirectory,
+                config.getLong(
+                        "retention_bytes", StoreSettings.UNLIMITED_RETENTION, MIN_RETENTION_BYTES, Long.MAX_VALUE),
                 archiveDirectory,
+                config.getLong("archive_first_height", 1, 1, ByteReader.MAX_COUNTER),
                 config.getLong("min_free_disk_bytes", StoreSettings.DEFAULT_MIN_FREE_DISK_BYTES, 0, Long.MAX_VALUE),
-                config.getLong("block_cache_bytes", StoreSettings.DEFAULT_BLOCK_CACHE_BYTES, 1L << 20, 1L << 40));
+                config.getLong("block_cache_bytes", StoreSettings.DEFAULT_BLOCK_CACHE_BYTES, 1L << 20, 1L << 40),
+                config.getLong(
+                        "scrub_bytes_per_second", StoreSettings.DEFAULT_SCRUB_BYTES_PER_SECOND, 1L << 10, 1L << 30));
+    }
+
+    public StoreSettings createSettings(Genesis genesis, int validatorIndex) {
+        StoreSettings defaults = StoreSettings.createDefaults(genesis, validatorIndex);
+        return defaults.withBlockCacheBytes(blockCacheBytes)
+                .withRetention(retentionBytes, archiveDirectory == null ? null : new LocalDisk(archiveDirectory))
+                .withArchiveFirstHeight(archiveFirstHeight)
+                .withMinFreeDiskBytes(minFreeDiskBytes)
+                .withScrub(scrubBytesPerSecond, defaults.scrubPauseMillis());
     }
 }

@@ -28,7 +28,6 @@ final class StatusSampler {
     ServiceStatus createStatus(CoreStatus core, long nowNanos) {
         if (sample == null || nowNanos - sampledNanos >= SAMPLE_INTERVAL_NANOS) {
             sampledNanos = nowNanos;
-            store.refreshFreeDiskBytes();
             List<Integer> connectedPeers = IntStream.range(0, validatorCount)
                     .filter(isConnected)
                     .boxed()

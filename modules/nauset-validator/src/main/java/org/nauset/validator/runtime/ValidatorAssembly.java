@@ -2,7 +2,6 @@ package org.nauset.validator.runtime;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
@@ -39,6 +38,7 @@ import org.nauset.validator.monitoring.MetricRegistry;
 import org.nauset.validator.monitoring.MonitoringServer;
 import org.nauset.validator.monitoring.ProcessMetrics;
 import org.nauset.validator.monitoring.ServiceMetrics;
+import org.nauset.validator.monitoring.StorageMetrics;
 import org.nauset.validator.monitoring.TransportMetrics;
 import org.nauset.validator.peer.PeerTransport;
 import org.nauset.validator.peer.SocketTransport;
@@ -128,6 +128,7 @@ final class ValidatorAssembly {
                 transport::isConnected);
         TransportMetrics.register(metrics, transport, config.genesis().getValidatorCount(), config.validatorIndex());
         ServiceMetrics.register(metrics, server, submissions, publisher::getStatus);
+        StorageMetrics.register(metrics, store);
         health.markStarted(publisher);
         return publisher;
     }
@@ -147,24 +148,22 @@ final class ValidatorAssembly {
 
     private LogStore openStore(CallbackQueue callbacks) {
         StorageConfig storage = config.storage();
-        Path archiveDirectory = storage.archiveDirectory();
-        StoreSettings settings = StoreSettings.createDefaults(config.genesis(), config.validatorIndex())
-                .withBlockCacheBytes(storage.blockCacheBytes())
-                .withRetention(
-                        storage.retentionBytes(), archiveDirectory == null ? null : new LocalDisk(archiveDirectory))
-                .withMinFreeDiskBytes(storage.minFreeDiskBytes());
+        StoreSettings settings = storage.createSettings(config.genesis(), config.validatorIndex());
         StoreExecutors executors = new StoreExecutors(
-                createStoreExecutor("store-write"),
-                createStoreExecutor("store-sync"),
-                createStoreExecutor("store-index"),
+                createStoreExecutor("store-write", 1),
+                createStoreExecutor("store-sync", 1),
+                createStoreExecutor("store-index", 1),
+                createStoreExecutor("store-history", 1),
+                createStoreExecutor("store-archive", 1),
+                createStoreExecutor("store-archive-read", 4),
                 callbacks,
                 termination::reportFailure);
         Disk disk = new TimedDisk(extensions.decorateDisk(new LocalDisk(storage.dataDirectory())), histograms.fsync());
         return resources.addResource(LogStore.open(disk, settings, executors));
     }
 
-    private Executor createStoreExecutor(String poolName) {
-        ExecutorService executor = threadPools.createExecutor(poolName, 1);
+    private Executor createStoreExecutor(String poolName, int threadCount) {
+        ExecutorService executor = threadPools.createExecutor(poolName, threadCount);
         resources.addCleanup(() -> ThreadPools.stopExecutor(executor));
         return executor;
     }

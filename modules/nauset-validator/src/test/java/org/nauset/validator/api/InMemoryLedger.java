@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -166,6 +167,16 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
         return findPosition(entry -> entry.sequence() == sequence
                 && !entry.kind().isRegistration()
                 && entry.clientId().equals(clientId));
+    }
+
+    @Override
+    public LongRanges getStoredHeights() {
+        return LongRanges.ofValues(storedBlocks.keySet().stream().mapToLong(Long::longValue));
+    }
+
+    @Override
+    public LongRanges getLogHeights() {
+        return getStoredHeights();
     }
 
     @Override

@@ -60,7 +60,8 @@ class ValidatorConfigTest {
             peer_addresses.4 = "127.0.0.1:1"                  | unknown key: peer_addresses.4
             peer_thread_count = 0                             | peer_thread_count has value=0
             idle_round_interval_millis = 10                   | expected 50 to 5000
-            archive_directory = "archive"                     | has no effect without retention_bytes
+            archive_directory = "data/archive"                | expected a path outside data_directory
+            archive_first_height = 5                          | has no effect without archive_directory
             data_directory = "."                              | expected a path outside data_directory
             validator_key_file = "absent.key"                 | absent.key: no such file
             validator_key_file = "../two/keys/validator.key"  | for validator_index=1

@@ -152,7 +152,7 @@ final class InProcessCluster implements AutoCloseable {
 
     private static void initializeStore(ValidatorConfig config) {
         Queue<Runnable> tasks = new ArrayDeque<>();
-        StoreExecutors executors = new StoreExecutors(tasks::add, tasks::add, tasks::add, tasks::add, Assertions::fail);
+        StoreExecutors executors = StoreExecutors.shareExecutor(tasks::add, Assertions::fail);
         StoreSettings settings = StoreSettings.createDefaults(config.genesis(), config.validatorIndex());
         try (LogStore store = LogStore.open(new LocalDisk(config.storage().dataDirectory()), settings, executors)) {
             SigningState.initializeStore(store);

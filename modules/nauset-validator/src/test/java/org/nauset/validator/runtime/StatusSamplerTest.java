@@ -40,12 +40,13 @@ class StatusSamplerTest {
 
             for (long expectedBytes : new long[] {4000, MIN_FREE_DISK_BYTES - 1, MIN_FREE_DISK_BYTES}) {
                 freeDiskBytes = expectedBytes;
+                store.runMaintenance(nowNanos / 1_000_000);
                 while (!storeTasks.isEmpty()) {
                     storeTasks.remove().run();
                 }
                 nowNanos += SAMPLE_INTERVAL_NANOS;
-                sampler.createStatus(CORE_STATUS, nowNanos - 1);
-                assertThat(storeTasks).isEmpty();
+                assertThat(sampler.createStatus(CORE_STATUS, nowNanos - 1).freeDiskBytes())
+                        .isNotEqualTo(expectedBytes);
 
                 ServiceStatus status = sampler.createStatus(CORE_STATUS, nowNanos);
                 assertThat(status.freeDiskBytes()).isEqualTo(expectedBytes);
@@ -65,7 +66,6 @@ class StatusSamplerTest {
         return LogStore.open(
                 disk,
                 StoreSettings.createDefaults(genesis, 0).withMinFreeDiskBytes(MIN_FREE_DISK_BYTES),
-                new StoreExecutors(
-                        storeTasks::add, storeTasks::add, storeTasks::add, storeTasks::add, Assertions::fail));
+                StoreExecutors.shareExecutor(storeTasks::add, Assertions::fail));
     }
 }

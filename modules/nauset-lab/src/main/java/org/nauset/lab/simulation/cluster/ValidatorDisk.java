@@ -80,7 +80,7 @@ public final class ValidatorDisk {
 
     /** Half of the flips are near the end of a file, where damage resembles a torn write. */
     public void flipByte() {
-        List<String> names = disk.listFiles();
+        List<String> names = disk.listAllFiles();
         if (names.isEmpty()) {
             return;
         }
@@ -105,6 +105,9 @@ public final class ValidatorDisk {
                 loop.createExecutor(() -> random.nextLong(timing.writeMicros() + extraDelayMicros / 4 + 1)),
                 loop.createExecutor(() -> random.nextLong(timing.syncMicros() + extraDelayMicros + 1)),
                 loop.createExecutor(() -> random.nextLong(timing.taskMicros() + extraDelayMicros + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + extraDelayMicros + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + 1)),
+                Runnable::run,
                 callbackExecutor,
                 fatalErrorHandler);
         return LogStore.open(disk, options.storeSettings(), executors);
@@ -135,8 +138,7 @@ public final class ValidatorDisk {
     /** Closing the store writes and syncs on the calling thread, so no executor needs to run. */
     private void runOperatorCommand(Consumer<ValidatorStore> command) {
         disk.setCapacityBytes(Long.MAX_VALUE);
-        Executor idle = unusedTask -> {};
-        StoreExecutors executors = new StoreExecutors(idle, idle, idle, idle, failure -> {
+        StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {
             throw new InvariantViolation("no_exception", "an operator command threw " + failure, failure);
         });
         try (LogStore store = LogStore.open(disk, options.storeSettings(), executors)) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public final class SimulatedDisk implements Disk {
     /** A creation (no removedName), a deletion (no addedName) or a rename, which persists atomically or not at all. */
     private record DirectoryChange(
             @Nullable String removedName, @Nullable String addedName, SimulatedFile file) {
+        boolean isIn(String subdirectory) {
+            String name = addedName != null ? addedName : Objects.requireNonNull(removedName);
+            return name.substring(0, Math.max(0, name.lastIndexOf('/'))).equals(subdirectory);
+        }
+
         void applyTo(Map<String, SimulatedFile> directory) {
             if (removedName != null) {
                 directory.remove(removedName, file);
@@ -98,9 +104,24 @@ public final class SimulatedDisk implements Disk {
         return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
     }
 
-    @Override
-    public List<String> listFiles() {
+    /** The names of all files, with their subdirectories. */
+    public List<String> listAllFiles() {
         return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public List<String> listFiles(String subdirectory) {
+        String prefix = subdirectory.equals(ROOT) ? "" : subdirectory + "/";
+        return files.keySet().stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()).split("/", 2)[0])
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public boolean hasFile(String name) {
+        return files.containsKey(name);
     }
 
     @Override
@@ -129,9 +150,17 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void syncDirectory() throws IOException {
+    public void syncDirectory(String subdirectory) throws IOException {
         countMutation();
-        persistDirectory();
+        // A rename also persists the earlier changes of its file, in whichever directory.
+        List<SimulatedFile> syncedFiles = unsyncedChanges.stream()
+                .filter(change -> change.isIn(subdirectory))
+                .map(DirectoryChange::file)
+                .toList();
+        unsyncedChanges.stream()
+                .filter(change -> syncedFiles.contains(change.file()))
+                .forEach(change -> change.applyTo(durableFiles));
+        unsyncedChanges.removeIf(change -> syncedFiles.contains(change.file()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.nauset.lab.simulation.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,11 +13,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.storage.LogReader;
+import org.nauset.storage.LogStore;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestLedger;
@@ -51,18 +54,24 @@ class StoreCrashTest {
                 if (random.nextBoolean()) {
                     fixture.getStore().requestSync(() -> acknowledgedUnitCount.set(unitCount));
                 }
-                fixture.getExecutors().runRandomTasks(random, random.nextInt(12));
+                fixture.getExecutors().runRandomTasks(random, random.nextInt(18));
             }
             crashAndRecover(fixture, random, disk);
 
             List<UnitReference> replayedUnits = fixture.replayUnits(1).stream()
                     .map(logged -> logged.unit().getReference())
                     .toList();
-            assertThat(replayedUnits).isEqualTo(loggedUnits.subList(0, replayedUnits.size()));
+            // Replay may skip units below the floor.
+            int skippedCount = replayedUnits.isEmpty() ? 0 : Collections.indexOfSubList(loggedUnits, replayedUnits);
+            long floorRound = fixture.getArchive().findMissingHeight(1)
+                    - TestLedger.GENESIS.parameters().gcDepth();
+            assertThat(skippedCount).isNotNegative();
+            assertThat(loggedUnits.subList(0, skippedCount)).allMatch(unit -> unit.round() < floorRound);
+            int survivingCount = skippedCount + replayedUnits.size();
             long signedUnitCount = new ByteReader(
                             fixture.getStore().getSafetyRecords().getOrDefault("signing", TestLedger.encodeLong(0)))
                     .readLong();
-            assertThat(signedUnitCount).isBetween((long) acknowledgedUnitCount.get(), (long) replayedUnits.size());
+            assertThat(signedUnitCount).isBetween((long) acknowledgedUnitCount.get(), (long) survivingCount);
             long previousHeight = storedHeight;
             storedHeight = fixture.getArchive().findMissingHeight(1) - 1;
             long signedRound = signedUnitCount == 0
@@ -71,7 +80,7 @@ class StoreCrashTest {
             assertThat(storedHeight).isGreaterThanOrEqualTo(Math.max(previousHeight, signedRound));
             Snapshot snapshot = fixture.getArchive().readNewestSnapshot();
             assertThat(snapshot == null ? 0 : snapshot.getHeight()).isLessThanOrEqualTo(storedHeight);
-            loggedUnits.subList(replayedUnits.size(), loggedUnits.size()).clear();
+            loggedUnits.subList(survivingCount, loggedUnits.size()).clear();
             // What a completed recovery has shown must survive every later crash.
             acknowledgedUnitCount.set((int) signedUnitCount);
         }
@@ -89,7 +98,7 @@ class StoreCrashTest {
         fixture.getStore().saveSnapshot(fixture.ledger.getRound(30).snapshot());
         fixture.ledger.appendRounds(fixture.getStore(), 31, 33);
         fixture.getStore().requestSync(() -> isAcknowledged.set(true));
-        fixture.getExecutors().runRandomTasks(random, random.nextInt(70));
+        fixture.getExecutors().runRandomTasks(random, random.nextInt(105));
 
         crashAndRecover(fixture, random, disk);
 
@@ -104,6 +113,7 @@ class StoreCrashTest {
     void losesNoBlockBetweenTheDataAndArchiveDirectories(long seed) {
         Random random = new Random(seed);
         SimulatedDisk archiveDisk = new SimulatedDisk();
+        LogStore.initializeArchive(SETTINGS.withRetention(1, archiveDisk));
         TestStore fixture = new TestStore(disk, SETTINGS.withRetention(1, archiveDisk));
         long storedHeight = 0;
         for (int crashIndex = 0; crashIndex < 8; crashIndex++) {
@@ -111,17 +121,44 @@ class StoreCrashTest {
             for (long height = storedHeight + 1; height <= storedHeight + 25; height++) {
                 appendRound(fixture, height);
                 fixture.getStore().setFloor(height - 3, height);
-                fixture.getExecutors().runRandomTasks(random, random.nextInt(40));
+                fixture.startMaintenance();
+                fixture.getExecutors().runRandomTasks(random, random.nextInt(60));
             }
             crashAndRecover(fixture, random, disk, archiveDisk);
-            storedHeight = fixture.getArchive().findMissingHeight(1) - 1;
-            fixture.assertStored(fixture.getArchive().getFirstRetainedHeight(), storedHeight);
+            storedHeight = Math.max(0, fixture.getArchive().getLogHeights().getLast());
+            fixture.advanceTime(100);
+            assertThat(fixture.getArchive().findMissingHeight(1)).isGreaterThan(storedHeight);
         }
+        fixture.assertStored(1, storedHeight);
         fixture.syncStore();
-        LogReader reader = LogReader.open(TestLedger.GENESIS, List.of(disk, archiveDisk));
+        LogReader reader = LogReader.open(SETTINGS, List.of(disk, archiveDisk));
         for (long height = 1; height <= storedHeight; height++) {
             assertThat(reader.readBlock(height)).as("height=%d", height).isNotNull();
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("createSeeds")
+    void keepsEveryBackfilledBlockThatWasOnceStored(long seed) {
+        Random random = new Random(seed);
+        TestStore fixture = new TestStore(disk, SETTINGS.withFileBlockCount(4));
+        fixture.installSnapshot(80);
+        for (int crashIndex = 0; crashIndex < 5; crashIndex++) {
+            disk.failAfterMutations(random.nextInt(400));
+            // Every block is published at once, so most files are replaced several times.
+            fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 80));
+            random.longs(25, 1, 81)
+                    .forEach(height -> fixture.getStore().storeBackfilledBlock(fixture.ledger.getBlock(height)));
+            fixture.advanceTime(crashIndex == 3 ? 11_000 : 200);
+            LongRanges storedHeights = fixture.getArchive().getStoredHeights();
+
+            crashAndRecover(fixture, random, disk);
+            fixture.advanceTime(100);
+
+            assertThat(fixture.getArchive().getStoredHeights().containsAll(storedHeights))
+                    .isTrue();
+        }
+        fixture.getArchive().getStoredHeights().forEach(height -> fixture.assertStored(height, height));
     }
 
     @Test
@@ -133,15 +170,12 @@ class StoreCrashTest {
         for (long height = 1; height <= 100; height++) {
             long appendedHeight = height;
             appendRound(fixture, height);
-            fixture.getStore().refreshFreeDiskBytes();
+            fixture.startMaintenance();
             fixture.getStore().requestSync(() -> acknowledgedHeight.set(appendedHeight));
             fixture.getExecutors().runAllTasks();
         }
-        assertThat(fixture.getStore().isNearlyFull()).isTrue();
-        assertThat(fixture.getExecutors().fatalErrors)
-                .singleElement()
-                .asString()
-                .contains("No space left on device");
+        assertThat(fixture.getStore().isFull()).isTrue();
+        assertThat(fixture.getExecutors().fatalErrors).isEmpty();
         assertThat(acknowledgedHeight.get()).isBetween(10L, 99L);
 
         disk.setCapacityBytes(1_000_000);

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.ValidatorStore.LoggedUnit;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.storage.StorageException;
 import org.nauset.storage.TestLedger;
 import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.Disk;
@@ -20,7 +20,7 @@ import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.log.SegmentFormat;
 
-/** The store detects damage, stops, and repairs it at the next start, even if further crashes interrupt the repair. */
+/** Damage to the data that signing depends on makes a start recover as from an empty disk, and keeps the history. */
 class StoreDamageTest {
     private static final int ROUND_COUNT = 260;
 
@@ -30,18 +30,19 @@ class StoreDamageTest {
 
     @Test
     void detectsEveryFlippedByteOfTheLastSyncedRecords() throws IOException {
+        fixture.getStore().putSafetyRecord("signing", Bytes.EMPTY);
         fixture.runRounds(1, 1);
         String name = FileKind.SEGMENT.formatName(1);
         SimulatedDisk backup = disk.createCopy();
         for (long offset = 0; offset < getSize(backup, name); offset++) {
             disk.rollBackTo(backup);
             disk.flipByte(name, offset);
-            if (offset >= SegmentFormat.SYNC_POINT_OFFSET && offset < SegmentFormat.FIRST_RECORD_OFFSET) {
+            if (offset < SegmentFormat.FIRST_RECORD_OFFSET) {
                 fixture.openStore();
                 assertThat(fixture.getStore().getSafetyRecords()).containsKey("signing");
                 fixture.assertStored(1, 1);
             } else {
-                assertDamageStopsThenHeals(fixture::openStore);
+                assertRecoversAsEmptyDisk();
                 assertThat(fixture.getStore().getSafetyRecords()).isEmpty();
             }
         }
@@ -49,6 +50,7 @@ class StoreDamageTest {
 
     @Test
     void detectsFlippedBytesWhenAPowerLossDroppedTheSyncPoint() throws IOException {
+        fixture.getStore().putSafetyRecord("signing", Bytes.EMPTY);
         fixture.runRounds(1, 1);
         String name = FileKind.SEGMENT.formatName(1);
         disk.flipByte(name, SegmentFormat.SYNC_POINT_OFFSET);
@@ -56,7 +58,7 @@ class StoreDamageTest {
         for (long offset = SegmentFormat.FIRST_RECORD_OFFSET; offset < getSize(backup, name); offset++) {
             disk.rollBackTo(backup);
             disk.flipByte(name, offset);
-            assertThatThrownBy(fixture::openStore).as("offset=%d", offset).hasMessageContaining("is damaged");
+            assertRecoversAsEmptyDisk();
         }
     }
 
@@ -65,10 +67,11 @@ class StoreDamageTest {
         fixture.runRounds(1, 2);
         try (DiskFile file = disk.openForWriting(FileKind.SEGMENT.formatName(1))) {
             file.truncate(file.getSize() - 1);
+            file.sync();
         }
         disk.killProcess();
 
-        assertDamageStopsThenHeals(fixture::openStore);
+        assertRecoversAsEmptyDisk();
 
         assertThat(fixture.getStore().getSafetyRecords()).isEmpty();
     }
@@ -78,19 +81,23 @@ class StoreDamageTest {
         fixture.runRounds(1, 2);
         try (DiskFile file = disk.openForWriting(FileKind.SEGMENT.formatName(1))) {
             file.truncate(SegmentFormat.FIRST_RECORD_OFFSET - 1);
+            file.sync();
         }
         disk.killProcess();
 
-        assertDamageStopsThenHeals(fixture::openStore);
+        assertRecoversAsEmptyDisk();
     }
 
     @Test
     void dropsTheSigningRecordOnlyIfRecentDataIsLost() throws IOException {
         fixture.getStore().putSafetyRecord("fork/3", Bytes.EMPTY);
-        fixture.runRounds(1, ROUND_COUNT);
+        List<LoggedUnit> units = new ArrayList<>();
+        for (long height = 1; height <= ROUND_COUNT; height += 20) {
+            fixture.runRounds(height, height + 19);
+            units.addAll(fixture.replayUnits(height));
+        }
         SimulatedDisk backup = disk.createCopy();
         long floorRound = ROUND_COUNT + 1L - TestLedger.GENESIS.parameters().gcDepth();
-        List<LoggedUnit> units = fixture.replayUnits(1);
         long firstLiveSegment =
                 Locations.getSegment(fixture.replayUnits(floorRound).getFirst().location());
         for (long segment = 1; segment <= Locations.getSegment(units.getLast().location()); segment++) {
@@ -103,15 +110,12 @@ class StoreDamageTest {
             disk.rollBackTo(backup);
             if (segment % 3 == 0) {
                 disk.deleteFile(FileKind.SEGMENT.formatName(segment));
-                disk.syncDirectory();
+                disk.syncDirectory(Disk.ROOT);
             } else {
                 disk.flipByte(FileKind.SEGMENT.formatName(segment), Locations.getOffset(location) + 20);
             }
 
-            assertDamageStopsThenHeals(() -> {
-                fixture.openStore();
-                fixture.getStore().readUnit(location);
-            });
+            StoreCrashTest.crashAndRecover(fixture, random, disk);
 
             boolean isIntact = segment < firstLiveSegment;
             assertThat(fixture.getStore().getSafetyRecords().containsKey("signing"))
@@ -119,28 +123,43 @@ class StoreDamageTest {
                     .isEqualTo(isIntact);
             assertThat(fixture.getStore().getSafetyRecords()).containsKey("fork/3");
             assertThat(fixture.replayUnits(floorRound)).hasSize(isIntact ? 400 : 0);
-            assertThat(backfillMissingBlocks()).isBetween(1, 20);
+            LongStream.rangeClosed(1, ROUND_COUNT).forEach(fixture.getArchive()::readBlock);
+            assertThat(fixture.getArchive().getStoredHeights().countValues())
+                    .isGreaterThanOrEqualTo(ROUND_COUNT - (segment % 3 == 0 ? 10 : 1));
+            fixture.backfillGaps();
+            LongStream.rangeClosed(251, ROUND_COUNT)
+                    .forEach(height -> fixture.getStore().appendFetchedBlock(fixture.ledger.getBlock(height)));
             fixture.restartStore();
             fixture.assertStored(1, ROUND_COUNT);
         }
     }
 
     @Test
-    void stopsAcknowledgingWhenABlockReadFindsDamage() throws IOException {
+    void stopsAcknowledgingWhenAUnitAboveTheFloorIsDamaged() throws IOException {
         fixture.runRounds(1, ROUND_COUNT);
-        disk.flipByte(FileKind.SEGMENT.formatName(2), 0);
+        long location = fixture.replayUnits(200).getFirst().location();
+        disk.flipByte(FileKind.SEGMENT.formatName(Locations.getSegment(location)), Locations.getOffset(location));
 
-        assertThatThrownBy(() -> fixture.assertStored(1, ROUND_COUNT))
-                .hasMessageContaining("000000000002.log is damaged");
+        assertThatThrownBy(() -> fixture.getStore().readUnit(location)).hasMessageContaining(".log is damaged");
         AtomicBoolean isAcknowledged = new AtomicBoolean();
         fixture.getStore().requestSync(() -> isAcknowledged.set(true));
         fixture.getExecutors().runAllTasks();
-        assertThat(isAcknowledged).isFalse();
 
-        fixture.restartStore();
-        assertThat(disk.listFiles()).contains(FileKind.QUARANTINE.formatName(2));
-        assertThat(backfillMissingBlocks()).isPositive();
-        fixture.assertStored(1, ROUND_COUNT);
+        assertThat(isAcknowledged).isFalse();
+        assertThat(fixture.getExecutors().fatalErrors).hasSize(1);
+        assertRecoversAsEmptyDisk();
+    }
+
+    @Test
+    void doesNotTakeAnErasedFirstSectorForAnEmptySegment() throws IOException {
+        fixture.runRounds(1, 20);
+        long segment = Locations.getSegment(fixture.replayUnits(20).getLast().location());
+        try (DiskFile file = disk.openForWriting(FileKind.SEGMENT.formatName(segment))) {
+            file.write(0, Bytes.wrap(new byte[DiskFile.SECTOR_BYTES]));
+            file.sync();
+        }
+
+        assertRecoversAsEmptyDisk();
     }
 
     @Test
@@ -149,7 +168,7 @@ class StoreDamageTest {
         SimulatedDisk backup = disk.createCopy();
         for (int trial = 0; trial < 10; trial++) {
             disk.rollBackTo(backup);
-            for (String name : disk.listFiles()) {
+            for (String name : disk.listAllFiles()) {
                 if (!name.endsWith(".log")) {
                     disk.flipByte(name, random.nextLong(getSize(disk, name)));
                 }
@@ -172,30 +191,18 @@ class StoreDamageTest {
         disk.flipByte(FileKind.SNAPSHOT.formatName(30), 100);
         disk.killProcess();
 
-        assertDamageStopsThenHeals(fixture::openStore);
+        assertRecoversAsEmptyDisk();
 
         assertThat(fixture.getStore().getSafetyRecords()).isEmpty();
         assertThat(fixture.getArchive().readNewestSnapshot()).isNull();
         assertThat(fixture.replayUnits(1)).isEmpty();
     }
 
-    private void assertDamageStopsThenHeals(Runnable detection) {
-        assertThatThrownBy(detection::run).isInstanceOf(StorageException.class).hasMessageContaining("is damaged");
-        assertThat(fixture.getExecutors().fatalErrors).hasSize(1);
+    /** The first start already repairs, also if further crashes interrupt it. */
+    private void assertRecoversAsEmptyDisk() {
         StoreCrashTest.crashAndRecover(fixture, random, disk);
-    }
-
-    private int backfillMissingBlocks() {
-        int blockCount = 0;
-        BlockArchive archive = fixture.getArchive();
-        for (long height = archive.findMissingHeight(1);
-                height <= ROUND_COUNT;
-                height = archive.findMissingHeight(height)) {
-            fixture.ledger.assertAbsent(archive, height);
-            fixture.getStore().appendFetchedBlock(fixture.ledger.getBlock(height));
-            blockCount++;
-        }
-        return blockCount;
+        assertThat(fixture.getStore().getSafetyRecords()).doesNotContainKey("signing");
+        assertThat(fixture.replayUnits(1)).isEmpty();
     }
 
     private static long getSize(Disk source, String name) throws IOException {

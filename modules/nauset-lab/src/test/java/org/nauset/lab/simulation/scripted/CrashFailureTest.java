@@ -149,13 +149,12 @@ class CrashFailureTest {
         cluster.runLoad(0, 100, ALL_INDEXES);
         List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
         cluster.stopValidator(0);
-        // Each flip lands in a random file, and a flip in an index file alone would not stop the validator.
+        // Each flip lands in a random file, and a flip in an index file alone would need no recovery.
         IntStream.range(0, 10).forEach(_ -> cluster.getValidator(0).getDisk().flipByte());
 
         cluster.getValidator(0).endOutage();
 
-        assertThat(cluster.getEventCount("stops_by_corruption")).isEqualTo(1);
-        cluster.waitUntil("the restart", () -> cluster.listRunningIndexes().contains(0));
+        assertThat(cluster.listRunningIndexes()).contains(0);
         cluster.waitForIdenticalBlocks(10);
         cluster.assertStoredBlocks(0, blocks);
         assertThat(cluster.getEventCount("fences")).isEqualTo(1);

@@ -1,0 +1,75 @@
+package org.nauset.storage;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Entry;
+
+/** The recently appended or read blocks, bounded by the heap that they retain. Thread-safe. */
+final class BlockCache {
+    /** An Entry, its Bytes and Digest, its list slot, its encoded leaf and its Merkle nodes. */
+    private static final int HEAP_BYTES_PER_ENTRY = 260;
+
+    private static final int HEAP_BYTES_PER_BATCH_UNIT = 160;
+    private static final int HEAP_BYTES_PER_BLOCK = 1024;
+
+    /** An empty value passes a failed load to the threads that waited for it, and is then removed. */
+    private final Cache<Long, Optional<CertifiedBlock>> blocks;
+
+    BlockCache(long maxBytes) {
+        blocks = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(maxBytes)
+                .weigher((Long height, Optional<CertifiedBlock> block) ->
+                        block.map(BlockCache::computeRetainedBytes).orElse(1))
+                .build();
+    }
+
+    /** The heap that the block needs besides its payloads. */
+    static long computeObjectBytes(CertifiedBlock block) {
+        return HEAP_BYTES_PER_BLOCK
+                + (long) block.batch().size() * HEAP_BYTES_PER_BATCH_UNIT
+                + (long) block.entries().size() * HEAP_BYTES_PER_ENTRY;
+    }
+
+    void addBlock(CertifiedBlock block) {
+        blocks.put(block.getHeight(), Optional.of(block));
+    }
+
+    @Nullable
+    CertifiedBlock findBlock(long height) {
+        return blocks.asMap().getOrDefault(height, Optional.empty()).orElse(null);
+    }
+
+    /** Concurrent calls with one height run loader once. */
+    @Nullable
+    CertifiedBlock loadBlock(long height, Supplier<@Nullable CertifiedBlock> loader) {
+        try {
+            Optional<CertifiedBlock> block = blocks.get(height, () -> Optional.ofNullable(loader.get()));
+            if (block.isEmpty()) {
+                blocks.invalidate(height);
+            }
+            return block.orElse(null);
+        } catch (ExecutionException exception) {
+            throw new IllegalStateException("loading height=" + height + " failed", exception);
+        }
+    }
+
+    /** A payload keeps its whole array reachable. The entries of one array are adjacent. */
+    @SuppressWarnings("ReferenceEquality")
+    private static int computeRetainedBytes(CertifiedBlock block) {
+        long totalBytes = computeObjectBytes(block);
+        byte[] previousArray = null;
+        for (Entry entry : block.entries()) {
+            if (entry.payload().getArray() != previousArray) {
+                previousArray = entry.payload().getArray();
+                totalBytes += previousArray.length;
+            }
+        }
+        return Math.clamp(totalBytes, 0, Integer.MAX_VALUE);
+    }
+}

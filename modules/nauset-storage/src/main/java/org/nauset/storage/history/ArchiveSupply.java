@@ -1,0 +1,94 @@
+package org.nauset.storage.history;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.LongRanges;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.LogDirectory;
+import org.nauset.storage.log.BlockReader;
+import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.offline.OfflineDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the archive is filled from: the data directory's blocks, and the segments that retention of format 1 has released.
+ * Those lie in the archive directory or were on their way there. They are converted in the background, and never deleted.
+ */
+final class ArchiveSupply implements BlockSupply {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSupply.class);
+
+    private final DataBlocks data;
+    private final OfflineDirectory dataSegments;
+    private final OfflineDirectory archivedSegments;
+
+    /** The blocks of format 1 that only the data directory's segments hold. */
+    private volatile LongRanges releasedHeights;
+
+    private volatile LongRanges archivedHeights;
+
+    ArchiveSupply(StoreSettings settings, DataBlocks data, LogDirectory archiveRoot) throws IOException {
+        this.data = data;
+        LogDirectory dataRoot = data.getDirectory();
+        archivedSegments = OfflineDirectory.openSegments(archiveRoot.files(), archiveRoot.getSegments(), List.of());
+        dataSegments = OfflineDirectory.openSegments(
+                dataRoot.files(), findFormat1Segments(dataRoot), List.of(archivedSegments));
+        archivedHeights = archivedSegments.getHeights();
+        releasedHeights = dataSegments
+                .getHeights()
+                .intersect(LongRanges.of(
+                        settings.archiveFirstHeight(), data.getRetained().firstHeight() - 1));
+    }
+
+    @Override
+    public LongRanges getHeights() {
+        return data.getTiers().getHeights().unite(getFormat1Heights());
+    }
+
+    LongRanges getFormat1Heights() {
+        return archivedHeights.unite(releasedHeights);
+    }
+
+    /** The blocks that retention could destroy, including unreadable ones. */
+    LongRanges getDataHeights() {
+        return data.getTiers().getCoverage().heights().unite(releasedHeights);
+    }
+
+    /** The data directory's blocks come first, because retention waits for them. */
+    @Override
+    public long chooseHeight(LongRanges candidateHeights) {
+        return Math.max(candidateHeights.intersect(getDataHeights()).getFirst(), candidateHeights.getFirst());
+    }
+
+    @Override
+    public @Nullable BlockContent readBlock(long height, BlockReader<BlockContent> reader) {
+        if (data.getTiers().getHeights().contains(height)) {
+            return data.readContent(height, reader);
+        }
+        boolean isArchived = archivedHeights.contains(height);
+        try {
+            return (isArchived ? archivedSegments : dataSegments).readBlock(height, reader);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot convert the block at height={} from format 1: {}", height, exception.getMessage());
+            if (isArchived) {
+                archivedHeights = archivedHeights.subtract(LongRanges.of(height));
+            } else {
+                releasedHeights = releasedHeights.subtract(LongRanges.of(height));
+            }
+            return null;
+        }
+    }
+
+    /** Segments of format 1 precede all others. */
+    private static LongRanges findFormat1Segments(LogDirectory directory) throws IOException {
+        for (long number : directory.getSegments()) {
+            if (directory.files().hasFile(FileKind.SEGMENT, number)
+                    && directory.files().hasCurrentFormat(number)) {
+                return directory.getSegments().intersect(LongRanges.of(0, number - 1));
+            }
+        }
+        return directory.getSegments();
+    }
+}

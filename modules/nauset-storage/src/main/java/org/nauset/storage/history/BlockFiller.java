@@ -1,0 +1,198 @@
+package org.nauset.storage.history;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.nauset.consensus.port.LongRanges;
+import org.nauset.storage.file.DamageException;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.TreeListing;
+import org.nauset.storage.log.BlockRecords;
+import org.nauset.storage.log.BlockRecords.BlockContent;
+
+/**
+ * Makes a set of block files hold its required heights. Archiving, backfill and repair are all this one operation: what is
+ * lacking is copied from the supply, taken from files that an operator has added, or requested from peers.
+ */
+final class BlockFiller {
+    /** A file that waits this long for a peer's block is published with its gaps, and completed later. */
+    private static final long IDLE_TIMEOUT_MILLIS = 10_000;
+
+    /** Each holds a file descriptor and its postings. Parallel downloads leave up to two incomplete files each. */
+    private static final int MAX_STAGED_FILE_COUNT = 16;
+
+    private static final long DISCOVERY_INTERVAL_MILLIS = 10_000;
+
+    /** Keeps a step short, so that retention and the scrub continue during a long copy. */
+    private static final int MAX_ACTIONS_PER_STEP = 16;
+
+    private final HistoryContext context;
+    private final BlockFiles target;
+    private final BlockSupply supply;
+    private final Supplier<LongRanges> requiredHeights;
+    private final FetchedBlockQueue fetchedBlocks = new FetchedBlockQueue();
+
+    /** By file number, when the file last gained a block. The least recent comes first. */
+    private final SequencedMap<Long, Long> changeMillis = new LinkedHashMap<>();
+
+    /** Files that exist although some of their heights are lacking, and have not been examined yet. */
+    private volatile LongRanges discoveredNumbers = LongRanges.EMPTY;
+
+    private long discoveryMillis = Long.MIN_VALUE;
+
+    BlockFiller(HistoryContext context, BlockFiles target, BlockSupply supply, Supplier<LongRanges> requiredHeights) {
+        this.context = context;
+        this.target = target;
+        this.supply = supply;
+        this.requiredHeights = requiredHeights;
+    }
+
+    /** The part of missingHeights to request from peers now. Thread-safe. */
+    LongRanges selectRequests(LongRanges missingHeights) {
+        return fetchedBlocks
+                .selectRequests(missingHeights)
+                .intersect(getLackingHeights())
+                .subtract(target.getFileHeights(discoveredNumbers));
+    }
+
+    /** Returns false if the block is not needed here. Thread-safe. */
+    boolean offerFetchedBlock(BlockContent block) {
+        boolean isNeeded = getLackingHeights().contains(block.getHeight());
+        if (isNeeded) {
+            fetchedBlocks.addBlock(block);
+        }
+        return isNeeded;
+    }
+
+    /** Returns true if work remains. */
+    boolean runStep() throws IOException {
+        discoverFiles();
+        for (int actionCount = 0; actionCount < MAX_ACTIONS_PER_STEP; actionCount++) {
+            // Fetched and copied blocks take turns, so that a long backfill does not stop the archiving of new blocks.
+            boolean hasActed = stageFetchedBlock();
+            hasActed |= stageSuppliedBlock();
+            hasActed |= publishFinishedFiles();
+            hasActed |= target.getIndex().writeNextSummary(findChangingNumbers());
+            if (!hasActed) {
+                return examineDiscoveredFile();
+            }
+        }
+        return true;
+    }
+
+    /** Reads the sets in the direction in which blocks move, so that none in transit counts as lacking. */
+    private LongRanges getLackingHeights() {
+        return requiredHeights
+                .get()
+                .subtract(target.getStagedHeights())
+                .subtract(target.getTier().getHeights());
+    }
+
+    private boolean stageFetchedBlock() throws IOException {
+        BlockContent block = fetchedBlocks.peekBlock();
+        if (block == null) {
+            return false;
+        }
+        try {
+            if (getLackingHeights().contains(block.getHeight())) {
+                stageBlock(block);
+            }
+        } finally {
+            fetchedBlocks.removeBlock();
+        }
+        return true;
+    }
+
+    private boolean stageSuppliedBlock() throws IOException {
+        LongRanges candidates = getLackingHeights().intersect(supply.getHeights());
+        if (candidates.isEmpty()) {
+            return false;
+        }
+        // Within a file the heights ascend, so that it needs no sorting.
+        long height = candidates
+                .intersect(getFileHeights(target.getFileNumber(supply.chooseHeight(candidates))))
+                .getFirst();
+        BlockContent block = supply.readBlock(height, BlockRecords::readContent);
+        if (block == null) {
+            return false;
+        }
+        try {
+            stageBlock(block);
+        } catch (DamageException mismatch) {
+            // Only the copy was hashed. If the original differs from its checkpoint too, this read reports it as
+            // damage.
+            supply.readBlock(height, BlockRecords::readVerifiedContent);
+            throw mismatch;
+        }
+        return true;
+    }
+
+    private void stageBlock(BlockContent block) throws IOException {
+        target.stageBlock(block);
+        changeMillis.putLast(target.getFileNumber(block.getHeight()), context.nowMillis);
+    }
+
+    private boolean publishFinishedFiles() throws IOException {
+        LongRanges stagedNumbers = target.getFileNumbers(target.getStagedHeights());
+        if (stagedNumbers.isEmpty()) {
+            return false;
+        }
+        LongRanges changingNumbers = findChangingNumbers();
+        LongRanges lackingHeights = getLackingHeights();
+        LongRanges localHeights = LongRanges.from(context.tipHeight + 1).unite(supply.getHeights());
+        boolean hasPublished = false;
+        for (long number : stagedNumbers) {
+            LongRanges remainingHeights = lackingHeights.intersect(getFileHeights(number));
+            boolean awaitsPeers =
+                    changingNumbers.contains(number) && !context.unobtainableHeights.containsAll(remainingHeights);
+            if (requiredHeights.get().intersect(getFileHeights(number)).isEmpty()) {
+                target.closeStagedFile(number);
+            } else if (!awaitsPeers && remainingHeights.intersect(localHeights).isEmpty()) {
+                target.publishFile(number);
+                hasPublished = true;
+            }
+        }
+        return hasPublished;
+    }
+
+    /** The files that have gained a block recently. Their summaries wait, because each change would replace them. */
+    private LongRanges findChangingNumbers() {
+        while (changeMillis.size() > MAX_STAGED_FILE_COUNT) {
+            changeMillis.pollFirstEntry();
+        }
+        changeMillis.values().removeIf(millis -> context.nowMillis - millis >= IDLE_TIMEOUT_MILLIS);
+        return LongRanges.ofValues(changeMillis.keySet().stream().mapToLong(Long::longValue));
+    }
+
+    /** Lists only the subdirectories that have a gap, so a complete history costs nothing. */
+    private void discoverFiles() throws IOException {
+        if (context.nowMillis >= discoveryMillis && discoveredNumbers.isEmpty()) {
+            discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;
+            LongRanges gaps = LongRanges.of(1, context.tipHeight)
+                    .intersect(getLackingHeights())
+                    .subtract(supply.getHeights());
+            if (!gaps.isEmpty()) {
+                discoveredNumbers = new TreeListing(target.getIndex().getFiles().getDisk(), FileKind.BLOCKS)
+                        .findNumbers(target.getFileNumbers(gaps));
+            }
+        }
+    }
+
+    private boolean examineDiscoveredFile() throws IOException {
+        long number = discoveredNumbers.getFirst();
+        if (number == LongRanges.NONE) {
+            return false;
+        }
+        try {
+            target.refreshIndex(number, /* rereadsDamage= */ false);
+        } finally {
+            discoveredNumbers = discoveredNumbers.subtract(LongRanges.of(number));
+        }
+        return true;
+    }
+
+    private LongRanges getFileHeights(long number) {
+        return target.getFileHeights(LongRanges.of(number));
+    }
+}

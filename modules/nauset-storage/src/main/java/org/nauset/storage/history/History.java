@@ -1,0 +1,233 @@
+package org.nauset.storage.history;
+
+import java.io.IOException;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.HistoryGaps;
+import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.recovery.SigningState;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.file.LogDirectory;
+import org.nauset.storage.file.StoreTasks;
+import org.nauset.storage.index.Coverage;
+import org.nauset.storage.index.LogBlocks;
+import org.nauset.storage.log.BlockReader;
+import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.log.HistoryProgress;
+import org.nauset.storage.log.LogState;
+import org.nauset.storage.log.RetainedRange;
+
+/**
+ * Everything that concerns old blocks. Lookups search the log, the data directory's block files and then the archive. The
+ * data directory and the archive each have a maintenance loop, which repairs one from the other and names what only peers
+ * can supply. Methods are thread-safe and do not touch the disk, unless they say otherwise.
+ */
+public final class History {
+    /** @param log its losses go to integrity */
+    public record RecoveredData(LogDirectory directory, LogBlocks log, IntegrityTracker integrity, LogState state) {}
+
+    /** A restarted validator votes by then. */
+    private static final long DEFERRED_INDEX_DELAY_MILLIS = 10_000;
+
+    /** Backfill pauses this many segments above the size limit, which it reaches only while retention has to wait. */
+    private static final int MAX_EXCESS_SEGMENT_COUNT = 4;
+
+    private final HistoryContext context;
+    private final DataBlocks data;
+    private final @Nullable Archive archive;
+    private final HistoryProgress initialProgress;
+    private final BlockFiller filler;
+    private final Retention retention;
+    private final Scrubber scrubber;
+    private final MaintenanceLoop loop;
+    private long deferredIndexMillis = Long.MAX_VALUE;
+
+    /** Reads the data directory's block files on the calling thread. The archive is opened in the background. */
+    public History(
+            StoreSettings settings,
+            StoreTasks tasks,
+            RecoveredData recovered,
+            LongFunction<@Nullable CertifiedBlock> cachedBlocks)
+            throws IOException {
+        context = new HistoryContext(settings);
+        context.tipHeight = recovered.state().requiredHeight();
+        data = new DataBlocks(context, recovered, cachedBlocks);
+        // A log without a signing record has lost its past, in which it may have filled an archive.
+        boolean mayHaveArchive = settings.archiveDisk() != null
+                && !recovered.state().safetyRecords().containsKey(SigningState.RECORD_KEY);
+        initialProgress = mayHaveArchive
+                ? recovered.state().progress().withExpectedArchive()
+                : recovered.state().progress();
+        archive = settings.archiveDisk() == null ? null : new Archive(context, data, tasks, initialProgress);
+        filler = new BlockFiller(context, data.getBlockFiles(), new ArchivedBlocks(), this::findHeightsOutsideLog);
+        retention = new Retention(
+                context, data, archive == null ? _ -> true : archive::requestRelease, initialProgress.undeleted());
+        scrubber = new Scrubber(context, data.getIntegrity(), initialProgress.dataScrubHeight());
+        loop = new MaintenanceLoop(
+                context, recovered.directory().files().getDisk(), tasks::submitHistory, this::runStep);
+    }
+
+    /** Schedules a step of each loop. */
+    public void startSteps(long nowMillis, boolean isDataDiskFull) {
+        context.nowMillis = nowMillis;
+        context.isDataDiskFull = isDataDiskFull;
+        loop.scheduleStep();
+        if (archive != null) {
+            archive.scheduleStep();
+        }
+    }
+
+    /** Call it after the block or snapshot at height is in the log. */
+    public void setTipHeight(long height) {
+        context.tipHeight = height;
+    }
+
+    public void setUnobtainableHeights(LongRanges heights) {
+        context.unobtainableHeights = heights;
+    }
+
+    /** Retention keeps the segments from endSegment on, and the blocks above lastHeight. */
+    public void setRetentionLimits(long endSegment, long lastHeight) {
+        retention.setLimits(new Retention.Limits(endSegment, lastHeight));
+    }
+
+    /** What the log should record as retained. Nothing is deleted before {@link #markRetentionRecorded}. */
+    public RetainedRange getPlannedRetention() {
+        return retention.getPlanned();
+    }
+
+    public void markRetentionRecorded(RetainedRange range) {
+        retention.markRecorded(range);
+        loop.scheduleStep();
+    }
+
+    public HistoryProgress getProgress() {
+        return new HistoryProgress(
+                retention.getUndeleted(),
+                archive == null ? initialProgress.expectsArchive() : archive.isExpected(),
+                scrubber.getScrubbedHeight(),
+                archive == null ? 0 : archive.getScrubbedHeight());
+    }
+
+    /** The tiers that can be read now. Their lookups may block. */
+    public BlockTiers getTiers() {
+        return data.getTiers().appendTiers(getArchiveTiers());
+    }
+
+    public LongRanges getDataHeights() {
+        return data.getTiers().getHeights();
+    }
+
+    /** Where the blocks begin that this validator holds or expects to obtain. */
+    public RetainedRange getRetained() {
+        RetainedRange retained = data.getRetained();
+        long expectedHeight = archive == null
+                ? retained.firstHeight()
+                : Math.min(retained.firstHeight(), context.settings.archiveFirstHeight());
+        BlockTiers archiveTiers = getArchiveTiers();
+        boolean isContentKnown = archive == null || !archiveTiers.listTiers().isEmpty();
+        if (isContentKnown && (archive != null || !context.unobtainableHeights.isEmpty())) {
+            Coverage stored = data.getTiers().appendTiers(archiveTiers).getCoverage();
+            long storedHeight = stored.heights().getFirst();
+            if (storedHeight > 0
+                    && context.unobtainableHeights.containsAll(LongRanges.of(expectedHeight, storedHeight - 1))) {
+                return new RetainedRange(retained.firstSegment(), storedHeight, stored.firstPosition());
+            }
+        }
+        return expectedHeight == retained.firstHeight()
+                ? retained
+                : new RetainedRange(retained.firstSegment(), expectedHeight, 0);
+    }
+
+    public HistoryGaps getGaps() {
+        LongRanges pastHeights = LongRanges.of(1, context.tipHeight);
+        LongRanges dataGaps = findHeightsOutsideLog().subtract(getTiers().getHeights());
+        LongRanges archiveGaps =
+                archive == null ? LongRanges.EMPTY : archive.getLackingHeights().intersect(pastHeights);
+        return new HistoryGaps(
+                dataGaps.unite(archiveGaps),
+                archive == null || archiveGaps.isEmpty() ? LongRanges.EMPTY : archive.selectRequests(archiveGaps),
+                dataGaps.isEmpty() || !hasSpaceForBackfill() || loop.findProblem() != null
+                        ? LongRanges.EMPTY
+                        : filler.selectRequests(dataGaps));
+    }
+
+    public void storeFetchedBlock(BlockContent block) {
+        if (filler.offerFetchedBlock(block)) {
+            loop.scheduleStep();
+        }
+        if (archive != null) {
+            archive.offerFetchedBlock(block);
+        }
+    }
+
+    /** The size of the data directory's segments, block files and indexes. */
+    public long getUsedBytes() {
+        return data.getUsedBytes();
+    }
+
+    public HistoryStatus getStatus() {
+        return new HistoryStatus(data.getIntegrity().getStatus(), archive == null ? null : archive.getStatus());
+    }
+
+    /** Discards the unpublished blocks. The history executor must have stopped. */
+    public void close() throws IOException {
+        if (archive != null) {
+            archive.close();
+        }
+        data.getBlockFiles().close();
+    }
+
+    private BlockTiers getArchiveTiers() {
+        return archive == null ? BlockTiers.EMPTY : archive.getTiers();
+    }
+
+    /** The retained heights that the block files must hold. The order of the reads excludes blocks in transit. */
+    private LongRanges findHeightsOutsideLog() {
+        return LongRanges.of(1, context.tipHeight)
+                .subtract(data.getTiers().listTiers().getFirst().getHeights())
+                .intersect(LongRanges.from(data.getRetained().firstHeight()));
+    }
+
+    private boolean hasSpaceForBackfill() {
+        long excessBytes = Math.min(data.getBlockFileBytes(), data.getUsedBytes() - context.settings.retentionBytes());
+        return !context.isDataDiskFull && excessBytes < MAX_EXCESS_SEGMENT_COUNT * context.settings.segmentBytes();
+    }
+
+    /** Runs on the history executor. Retention comes first, because the rest may need the space that it frees. */
+    private boolean runStep() throws IOException {
+        retention.runStep();
+        deferredIndexMillis = Math.min(deferredIndexMillis, context.nowMillis + DEFERRED_INDEX_DELAY_MILLIS);
+        if (context.nowMillis >= deferredIndexMillis) {
+            data.getLog().buildDeferredIndex();
+        }
+        scrubber.runStep(data.getTiers());
+        data.getTiers()
+                .updateIntegrity(
+                        data.getIntegrity(), LongRanges.of(data.getRetained().firstHeight(), context.tipHeight));
+        if (context.isDataDiskFull) {
+            return false;
+        }
+        boolean hasSummarized = data.getLog().getIndex().writeNextSummary(LongRanges.EMPTY);
+        return filler.runStep() || hasSummarized;
+    }
+
+    /** Fills the data directory from the archive, newest first. */
+    private final class ArchivedBlocks implements BlockSupply {
+        @Override
+        public LongRanges getHeights() {
+            return archive != null && hasSpaceForBackfill() ? archive.getTiers().getHeights() : LongRanges.EMPTY;
+        }
+
+        @Override
+        public long chooseHeight(LongRanges candidateHeights) {
+            return candidateHeights.getLast();
+        }
+
+        @Override
+        public @Nullable BlockContent readBlock(long height, BlockReader<BlockContent> reader) {
+            return getArchiveTiers().readBlock(height, reader);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package org.nauset.storage.history;
+
+import java.util.function.Supplier;
+import org.nauset.consensus.port.LongRanges;
+import org.nauset.storage.disk.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the damaged blocks of one directory until they are repaired, and counts its checks. Thread-safe. */
+public final class IntegrityTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IntegrityTracker.class);
+
+    private final Disk disk;
+    private LongRanges reportedHeights = LongRanges.EMPTY;
+    private LongRanges damagedHeights = LongRanges.EMPTY;
+    private long scrubbedBytes;
+    private long scrubPassCount;
+    private long readErrorCount;
+    private long damagedBlockCount;
+    private long repairedBlockCount;
+    private long unrepairedBlockCount;
+
+    public IntegrityTracker(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Heights that retention has removed may be included; they do not count as damage. */
+    public synchronized void recordLoss(LongRanges heights) {
+        reportedHeights = reportedHeights.unite(heights);
+    }
+
+    synchronized void recordReadError() {
+        readErrorCount++;
+    }
+
+    synchronized void recordScrubbedBytes(long byteCount) {
+        scrubbedBytes += byteCount;
+    }
+
+    synchronized void recordScrubPass() {
+        scrubPassCount++;
+    }
+
+    /** @param lackingHeights the heights that the directory should hold and cannot read */
+    synchronized void updateRepairs(
+            Supplier<LongRanges> lackingHeights, LongRanges requiredHeights, LongRanges unreadableHeights) {
+        LongRanges newHeights = reportedHeights.intersect(requiredHeights).subtract(damagedHeights);
+        reportedHeights = LongRanges.EMPTY;
+        if (!newHeights.isEmpty()) {
+            LOGGER.warn(
+                    "The blocks at heights={} in directory={} are damaged, and will be fetched again",
+                    newHeights,
+                    disk);
+            damagedBlockCount += newHeights.countValues();
+        }
+        LongRanges lacking = lackingHeights.get();
+        damagedHeights = damagedHeights.unite(newHeights).intersect(requiredHeights);
+        LongRanges repairedHeights = damagedHeights.subtract(lacking);
+        if (!repairedHeights.isEmpty()) {
+            LOGGER.info("Repaired the blocks at heights={} in directory={}", repairedHeights, disk);
+            repairedBlockCount += repairedHeights.countValues();
+        }
+        damagedHeights = damagedHeights.intersect(lacking);
+        unrepairedBlockCount =
+                damagedHeights.unite(unreadableHeights.intersect(lacking)).countValues();
+    }
+
+    synchronized IntegrityStatus getStatus() {
+        return new IntegrityStatus(
+                scrubbedBytes,
+                scrubPassCount,
+                readErrorCount,
+                damagedBlockCount,
+                repairedBlockCount,
+                unrepairedBlockCount);
+    }
+}

@@ -1,0 +1,90 @@
+package org.nauset.storage.history;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.storage.disk.Disk;
+import org.nauset.storage.file.StoreTasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a step on an executor at each tick, and again while work remains. At most one run is queued. An I/O error is not
+ * fatal here: it becomes the loop's problem, and the step is repeated later.
+ */
+final class MaintenanceLoop {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceLoop.class);
+
+    private static final long RETRY_DELAY_MILLIS = 1000;
+
+    /** The longest step, which rewrites one file at the capacity, takes a few seconds. */
+    private static final long STALL_TIMEOUT_MILLIS = 30_000;
+
+    private final HistoryContext context;
+    private final Disk disk;
+    private final Consumer<StoreTasks.DiskTask> executor;
+    private final StoreTasks.DiskQuery<Boolean> step;
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+    private volatile long scheduledMillis;
+    private volatile long retryMillis = Long.MIN_VALUE;
+    private volatile @Nullable String failure;
+
+    /** @param step returns true if work remains */
+    MaintenanceLoop(
+            HistoryContext context,
+            Disk disk,
+            Consumer<StoreTasks.DiskTask> executor,
+            StoreTasks.DiskQuery<Boolean> step) {
+        this.context = context;
+        this.disk = disk;
+        this.executor = executor;
+        this.step = step;
+    }
+
+    void scheduleStep() {
+        if (context.nowMillis >= retryMillis && !isScheduled.get()) {
+            scheduledMillis = context.nowMillis;
+            if (!isScheduled.getAndSet(true)) {
+                executor.accept(this::runStep);
+            }
+        }
+    }
+
+    boolean isStalled() {
+        return isScheduled.get() && context.nowMillis - scheduledMillis > STALL_TIMEOUT_MILLIS;
+    }
+
+    /** Why the work is not getting done, or null. A failure counts until the work that it delayed is complete. */
+    @Nullable
+    String findProblem() {
+        return isStalled() ? "an operation has not returned within timeoutMillis=" + STALL_TIMEOUT_MILLIS : failure;
+    }
+
+    private void runStep() {
+        boolean hasWork = false;
+        try {
+            hasWork = step.run();
+            if (failure != null && (!hasWork || context.nowMillis - retryMillis > STALL_TIMEOUT_MILLIS)) {
+                LOGGER.info("The maintenance of directory={} has resumed", disk);
+                failure = null;
+            }
+        } catch (IOException | MalformedException exception) {
+            // The message of a FileSystemException may be only a file name.
+            String message = exception instanceof FileSystemException
+                    ? exception.toString()
+                    : String.valueOf(exception.getMessage());
+            if (!message.equals(failure)) {
+                LOGGER.warn("The maintenance of directory={} has failed, and will be retried: {}", disk, message);
+            }
+            failure = message;
+            retryMillis = context.nowMillis + RETRY_DELAY_MILLIS;
+        }
+        isScheduled.set(false);
+        if (hasWork) {
+            scheduleStep();
+        }
+    }
+}

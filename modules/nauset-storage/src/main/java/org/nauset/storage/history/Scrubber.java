@@ -1,0 +1,95 @@
+package org.nauset.storage.history;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.nauset.consensus.port.LongRanges;
+
+/**
+ * Checks every stored block against its checksums at a bounded rate. A pass runs from the newest height down, so it ends
+ * although the history grows, and does not follow retention through blocks that are about to be removed.
+ */
+final class Scrubber {
+    /** Bounds the system calls and seeks for small blocks: 512 blocks per second at the default rate. */
+    private static final long MIN_BLOCK_COST_BYTES = 64 << 10;
+
+    /** Bounds the burst after a delay. */
+    private static final long MAX_CREDIT_MILLIS = 200;
+
+    /** While the whole disk fails, each further block would only be marked and fetched again. */
+    private static final long READ_ERROR_PAUSE_MILLIS = 5000;
+
+    private final HistoryContext context;
+    private final IntegrityTracker integrity;
+
+    /** By tier, the file whose blocks are being checked. */
+    private final Map<BlockTier, Long> currentFiles = new HashMap<>();
+
+    private volatile long scrubbedHeight;
+
+    /** When the rate allows the next check; Long.MIN_VALUE before the first step. */
+    private long nextCheckMicros = Long.MIN_VALUE;
+
+    Scrubber(HistoryContext context, IntegrityTracker integrity, long scrubbedHeight) {
+        this.context = context;
+        this.integrity = integrity;
+        this.scrubbedHeight = scrubbedHeight;
+    }
+
+    /** The height that was checked last, or 0 between passes. */
+    long getScrubbedHeight() {
+        return scrubbedHeight;
+    }
+
+    void runStep(BlockTiers tiers) {
+        currentFiles.keySet().retainAll(tiers.listTiers());
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(context.nowMillis);
+        if (nextCheckMicros == Long.MIN_VALUE) {
+            pauseChecks(context.settings.scrubPauseMillis());
+        }
+        nextCheckMicros = Math.max(nextCheckMicros, nowMicros - TimeUnit.MILLISECONDS.toMicros(MAX_CREDIT_MILLIS));
+        while (nextCheckMicros < nowMicros) {
+            LongRanges heights = tiers.getHeights();
+            scrubbedHeight =
+                    Math.max(0, scrubbedHeight == 0 ? heights.getLast() : heights.findPrevious(scrubbedHeight - 1));
+            if (scrubbedHeight == 0) {
+                tiers.listTiers().forEach(this::finishFile);
+                integrity.recordScrubPass();
+                pauseChecks(context.settings.scrubPauseMillis());
+            } else {
+                tiers.listTiers().forEach(this::checkBlock);
+            }
+        }
+    }
+
+    private void checkBlock(BlockTier tier) {
+        if (!tier.getHeights().contains(scrubbedHeight)) {
+            return;
+        }
+        BlockTier.CheckedBlock block = tier.checkBlock(scrubbedHeight);
+        chargeBytes(block == null ? 0 : block.sizeBytes());
+        if (block != null && block.fileNumber() != currentFiles.getOrDefault(tier, LongRanges.NONE)) {
+            finishFile(tier);
+            currentFiles.put(tier, block.fileNumber());
+        } else if (tier.getReadErrors().getUnreadableHeights().contains(scrubbedHeight)) {
+            pauseChecks(READ_ERROR_PAUSE_MILLIS);
+        }
+    }
+
+    private void finishFile(BlockTier tier) {
+        Long number = currentFiles.remove(tier);
+        if (number != null) {
+            chargeBytes(tier.checkFile(number));
+        }
+    }
+
+    private void chargeBytes(long byteCount) {
+        integrity.recordScrubbedBytes(byteCount);
+        nextCheckMicros += TimeUnit.SECONDS.toMicros(Math.max(byteCount, MIN_BLOCK_COST_BYTES))
+                / context.settings.scrubBytesPerSecond();
+    }
+
+    private void pauseChecks(long pauseMillis) {
+        nextCheckMicros = Math.max(nextCheckMicros, TimeUnit.MILLISECONDS.toMicros(context.nowMillis + pauseMillis));
+    }
+}

@@ -1,0 +1,185 @@
+package org.nauset.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.LongRanges;
+import org.nauset.protocol.block.Entry;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.history.IntegrityStatus;
+
+/** Damage and read errors in old data, while the store keeps running. */
+class RepairTest extends StoreTestBase {
+    @ParameterizedTest
+    @ValueSource(longs = {16 << 10, 128 << 20})
+    void losesOneBlockToAFlippedBitInASealedOrOpenSegment(long segmentBytes) throws IOException {
+        openStore(TestStore.SETTINGS.withSegmentBytes(segmentBytes));
+        fixture.runRounds(1, 300);
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+
+        fixture.ledger.assertAbsent(fixture.getArchive(), 25);
+        fixture.assertStored(1, 24);
+        fixture.assertStored(26, 300);
+        fixture.restartStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsEntry("signing", TestLedger.encodeLong(300));
+        assertThat(fixture.replayUnits(201)).hasSize(400);
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(25));
+        fixture.restartStore();
+        fixture.assertStored(1, 300);
+    }
+
+    @Test
+    void scrubFindsDamageThatNobodyReadsAndCountsItOnce() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 300);
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(120));
+
+        fixture.advanceTime(SCRUB_MILLIS);
+        assertThat(getDataStatus().unrepairedBlockCount()).isEqualTo(2);
+        assertThat(fixture.backfillGaps()).containsExactly(25L, 120L);
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertThat(getDataStatus())
+                .isEqualTo(new IntegrityStatus(getDataStatus().scrubbedBytes(), 2, 0, 2, 2, 0));
+        fixture.assertStored(1, 300);
+    }
+
+    @Test
+    void scrubKeepsItsRateAndContinuesAfterARestart() throws IOException {
+        // A small block costs 64 KiB, so this is at most 10 blocks per second.
+        openStore(TestStore.SETTINGS.withScrub(640 << 10, 30_000));
+        fixture.runRounds(1, 500);
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+
+        // The pass began at height 300, and has reached about 125.
+        fixture.restartStore();
+        fixture.advanceTime(36_000);
+        assertThat(getGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
+        fixture.advanceTime(10_000);
+        assertThat(getGaps().missingHeights()).isEqualTo(LongRanges.of(25));
+    }
+
+    @Test
+    void repairsTheLogAndTheArchiveFromEachOther() throws IOException {
+        openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 300);
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+        archiveDisk.flipPayloadBit(fixture.ledger.getBlock(26));
+
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertThat(getDataStatus().repairedBlockCount()).isEqualTo(1);
+        assertThat(getArchiveStatus().integrity().repairedBlockCount()).isEqualTo(1);
+        assertThat(LogReader.open(TestStore.SETTINGS, List.of(dataDisk)).readBlock(25))
+                .isNotNull();
+        assertThat(LogReader.open(TestStore.SETTINGS, List.of(archiveDisk)).readBlock(26))
+                .isNotNull();
+    }
+
+    @Test
+    void losesAtMostOneBlockToAnyByteOfASegmentWithoutItsIndex() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 200);
+        String name = FileKind.SEGMENT.formatName(2);
+
+        // The step is coprime to the sizes of the records, so every part of a record is hit.
+        for (int offset = 0; offset < 3000; offset += 23) {
+            dataDisk.flipBit(name, offset);
+            dataDisk.deleteFile(FileKind.INDEX.formatName(2));
+            assertThat(LongStream.rangeClosed(1, 20)
+                            .filter(height -> fixture.getArchive().readBlock(height) == null))
+                    .as("offset=%d", offset)
+                    .hasSizeLessThanOrEqualTo(2);
+            assertThat(getGaps().missingHeights().countValues()).isLessThanOrEqualTo(1);
+            dataDisk.flipBit(name, offset);
+        }
+    }
+
+    @Test
+    void changesNoFileDuringAnOutageOfReads() throws IOException {
+        openStore(TestStore.SETTINGS.withScrub(1 << 20, 0));
+        fixture.runRounds(1, 300);
+        List<String> segments = dataDisk.listNames(".log");
+        dataDisk.readFault = (_, _, _) -> true;
+
+        Entry entry = fixture.ledger.getBlock(25).entries().getFirst();
+        assertThat(fixture.getArchive().readBlock(25)).isNull();
+        assertThat(fixture.getArchive().findPositionByOrdinal(entry.clientId(), entry.ordinal()))
+                .isEqualTo(BlockArchive.NOT_FOUND);
+        assertThat(fixture.getArchive().findMissingHeight(1)).isEqualTo(1);
+        fixture.advanceTime(10_000);
+        dataDisk.readFault = TestDisk.NO_READ_FAULT;
+        fixture.advanceTime(3000);
+
+        assertThat(getDataStatus().readErrorCount()).isPositive();
+        assertThat(getDataStatus().damagedBlockCount()).isZero();
+        assertThat(fixture.getArchive().findMissingHeight(1)).isEqualTo(301);
+        assertThat(dataDisk.listNames(".log")).isEqualTo(segments);
+        fixture.assertStored(1, 300);
+    }
+
+    @Test
+    void startsIntactAfterStartsThatFailedOnReadErrors() {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 120);
+        fixture.close();
+
+        for (String suffix : List.of("", ".snapshot", "10.log")) {
+            dataDisk.readFault = (name, _, _) -> name.endsWith(suffix);
+            assertThatThrownBy(fixture::openStore).hasMessageContaining("Input/output error");
+        }
+        dataDisk.readFault = TestDisk.NO_READ_FAULT;
+        fixture.openStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsKey("signing");
+        assertThat(fixture.getArchive().readNewestSnapshot().getHeight()).isEqualTo(100);
+        fixture.assertStored(1, 120);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesTheBlockOnABadSector(boolean isInArchive) throws IOException {
+        openStore(isInArchive ? initializeArchive(1) : TestStore.SETTINGS);
+        fixture.runRounds(1, 300);
+        TestDisk disk = isInArchive ? archiveDisk : dataDisk;
+        Map.Entry<String, Integer> sector = disk.findPayload(fixture.ledger.getBlock(25));
+        disk.readFault = (name, offset, endOffset) ->
+                name.equals(sector.getKey()) && offset <= sector.getValue() && sector.getValue() < endOffset;
+
+        fixture.advanceTime(SCRUB_MILLIS);
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(25));
+
+        // The archive's replacement file lies on other sectors.
+        archiveDisk.readFault = TestDisk.NO_READ_FAULT;
+        fixture.assertStored(1, 300);
+    }
+
+    @Test
+    void fetchesOnlyTheBlocksOfADeletedSegment() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 300);
+        dataDisk.deleteFile(FileKind.SEGMENT.formatName(3));
+        dataDisk.deleteFile(FileKind.INDEX.formatName(3));
+        fixture.restartStore();
+
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsKey("signing");
+        assertThat(fixture.backfillGaps().countValues()).isBetween(5L, 10L);
+        fixture.assertStored(1, 300);
+    }
+
+    private IntegrityStatus getDataStatus() {
+        return fixture.getStore().getHistoryStatus().data();
+    }
+}

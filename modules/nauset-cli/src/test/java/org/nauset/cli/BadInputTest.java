@@ -17,6 +17,7 @@ import org.nauset.cli.cluster.LocalCluster;
 import org.nauset.cli.cluster.TestClusterOptions;
 import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** Each mistake ends in one line that names its cause. */
 class BadInputTest {
@@ -32,7 +33,7 @@ class BadInputTest {
         addresses = ValidatorAddresses.assignAddresses(
                 4,
                 List.of(ValidatorAddresses.LOOPBACK_HOST),
-                ValidatorAddresses.findFreeBasePort(4 * ValidatorAddresses.PORTS_PER_VALIDATOR));
+                LoopbackPorts.reservePorts(4 * ValidatorAddresses.PORTS_PER_VALIDATOR));
         TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(layout.directory(), addresses, 1));
     }
 

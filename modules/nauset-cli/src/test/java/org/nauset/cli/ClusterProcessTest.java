@@ -26,6 +26,7 @@ import org.nauset.cli.cluster.ValidatorProcesses;
 import org.nauset.cli.jvm.ValidatorJvm;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** The commands, as processes, against four validator processes. */
 class ClusterProcessTest {
@@ -39,7 +40,7 @@ class ClusterProcessTest {
     @BeforeEach
     void startCluster() throws Exception {
         layout = new ClusterLayout(directory.resolve("test cluster"));
-        int basePort = ValidatorAddresses.findFreeBasePort(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        int basePort = LoopbackPorts.reservePorts(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
         runCommand(
                         "cluster",
                         "init",

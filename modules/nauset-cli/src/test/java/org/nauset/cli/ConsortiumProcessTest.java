@@ -26,6 +26,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** The life of a consortium of four, as processes: ceremony, enrolment, a move with a new TLS key, and revocation. */
 class ConsortiumProcessTest {
@@ -41,7 +42,7 @@ class ConsortiumProcessTest {
     private final List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
             MEMBER_COUNT + 1,
             List.of(ValidatorAddresses.LOOPBACK_HOST),
-            ValidatorAddresses.findFreeBasePort((MEMBER_COUNT + 1) * ValidatorAddresses.PORTS_PER_VALIDATOR));
+            LoopbackPorts.reservePorts((MEMBER_COUNT + 1) * ValidatorAddresses.PORTS_PER_VALIDATOR));
 
     @AfterEach
     void stopValidators() throws InterruptedException {

@@ -31,6 +31,7 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.peer.LoopbackPorts;
 import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
 import org.nauset.validator.runtime.ValidatorExtensions;
@@ -79,7 +80,7 @@ public final class TrainingRun {
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
                 VALIDATOR_COUNT,
                 List.of(ValidatorAddresses.LOOPBACK_HOST),
-                ValidatorAddresses.findFreeBasePort(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR));
+                LoopbackPorts.reservePorts(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR));
         TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(layout.directory(), addresses, GATEWAY_COUNT)
                 .withValidatorSettings(
                         index -> Map.of("round_interval_millis", ROUND_INTERVAL_MILLIS, "min_free_disk_bytes", 0)));

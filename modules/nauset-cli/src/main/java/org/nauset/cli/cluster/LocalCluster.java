@@ -20,6 +20,7 @@ import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** The validators of a test cluster whose peer address belongs to this machine. */
 public final class LocalCluster {
@@ -112,7 +113,7 @@ public final class LocalCluster {
     private Process startValidator(int validatorIndex) throws IOException {
         // A validator of another cluster on this port would answer the readiness probe in place of the new one.
         int metricsPort = readMetricsAddress(validatorIndex).port();
-        if (!ValidatorAddresses.isPortFree(metricsPort)) {
+        if (!LoopbackPorts.isPortFree(metricsPort)) {
             throw new CommandException("port=%s of validator %s is in use".formatted(metricsPort, validatorIndex));
         }
         return ValidatorProcesses.startValidator(

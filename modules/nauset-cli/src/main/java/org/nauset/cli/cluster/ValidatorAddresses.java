@@ -1,11 +1,6 @@
 package org.nauset.cli.cluster;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.nauset.cli.CommandException;
 import org.nauset.protocol.file.NetworkAddress;
@@ -15,11 +10,6 @@ public record ValidatorAddresses(
         NetworkAddress peerAddress, NetworkAddress clientAddress, NetworkAddress metricsAddress) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
     public static final int PORTS_PER_VALIDATOR = 3;
-
-    // Free ports are taken below the range that Linux uses for outgoing connections, which could occupy them first.
-    private static final int MIN_RANDOM_PORT = 24_000;
-    private static final int MAX_RANDOM_PORT = 32_000;
-    private static final int MAX_SEARCH_ATTEMPTS = 100;
 
     /** Validator i runs on host i mod the host count, on three consecutive ports from {@code basePort + 3 * i}. */
     public static List<ValidatorAddresses> assignAddresses(int validatorCount, List<String> hosts, int basePort) {
@@ -38,25 +28,5 @@ public record ValidatorAddresses(
                             new NetworkAddress(LOOPBACK_HOST, port + 2));
                 })
                 .toList();
-    }
-
-    /** Returns the first of {@code portCount} consecutive loopback ports that are free at this moment. */
-    public static int findFreeBasePort(int portCount) {
-        for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT - portCount);
-            if (IntStream.range(basePort, basePort + portCount).allMatch(ValidatorAddresses::isPortFree)) {
-                return basePort;
-            }
-        }
-        throw new CommandException("found no portCount=%s consecutive free ports".formatted(portCount));
-    }
-
-    static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -14,6 +14,7 @@ import org.nauset.cli.cluster.TestClusterOptions;
 import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.cli.cluster.ValidatorProcesses;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** A cluster in a temporary directory. Closing it, or a signal that ends this JVM, stops and deletes it. */
 final class TemporaryCluster implements AutoCloseable {
@@ -29,7 +30,7 @@ final class TemporaryCluster implements AutoCloseable {
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
                 validatorCount,
                 List.of(ValidatorAddresses.LOOPBACK_HOST),
-                ValidatorAddresses.findFreeBasePort(validatorCount * ValidatorAddresses.PORTS_PER_VALIDATOR));
+                LoopbackPorts.reservePorts(validatorCount * ValidatorAddresses.PORTS_PER_VALIDATOR));
         synchronized (this) {
             TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(directory, addresses, gatewayCount));
         }

@@ -27,6 +27,7 @@ import org.nauset.lab.process.ValidatorSupervisor;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.validator.peer.LoopbackPorts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +60,6 @@ final class LocalRun implements AutoCloseable {
     private final ChildProcesses loadShards;
     private final List<ValidatorSupervisor> supervisors = new CopyOnWriteArrayList<>();
     private final List<ResultCollector> collectors = new ArrayList<>();
-    private final PortReservation portReservation = new PortReservation();
 
     private @Nullable LinkPlan linkPlan;
     private boolean isClosed;
@@ -88,7 +88,8 @@ final class LocalRun implements AutoCloseable {
         int validatorPortCount = ValidatorAddresses.PORTS_PER_VALIDATOR * scenario.validatorCount();
         List<String> jvmOptions = new ArrayList<>(JvmSizing.createValidatorOptions(scenario.validatorCount()));
         jvmOptions.addAll(extraJvmOptions);
-        int basePort = portReservation.reservePorts(requestedBasePort, validatorPortCount + 1);
+        int basePort =
+                requestedBasePort != null ? requestedBasePort : LoopbackPorts.reservePorts(validatorPortCount + 1);
         DealtCluster cluster = writeCluster(basePort, basePort + validatorPortCount);
         startEmulators();
         LOGGER.info("starting validatorCount={} from basePort={}", scenario.validatorCount(), basePort);
@@ -163,7 +164,7 @@ final class LocalRun implements AutoCloseable {
         supervisors.forEach(ValidatorSupervisor::close);
         emulators.close();
         try {
-            portReservation.close();
+
             Directories.deleteTree(workDirectory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

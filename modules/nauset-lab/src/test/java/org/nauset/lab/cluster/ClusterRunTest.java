@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** Runs four real validator processes. */
 class ClusterRunTest {
@@ -114,7 +115,7 @@ class ClusterRunTest {
     private Path prepareCluster() throws IOException, InterruptedException {
         Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1\n");
         Path scenario = writeScenario("\"none\"", "");
-        int basePort = ValidatorAddresses.findFreeBasePort(4 * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        int basePort = LoopbackPorts.reservePorts(4 * ValidatorAddresses.PORTS_PER_VALIDATOR);
         startLab(
                         "prepare",
                         scenario,

@@ -29,6 +29,7 @@ import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.peer.LoopbackPorts;
 import org.nauset.validator.runtime.Validator;
 import org.nauset.validator.runtime.ValidatorExtensions;
 
@@ -51,7 +52,7 @@ class LoadShardTest {
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
                 VALIDATOR_COUNT,
                 List.of(ValidatorAddresses.LOOPBACK_HOST),
-                ValidatorAddresses.findFreeBasePort(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR));
+                LoopbackPorts.reservePorts(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR));
         ClusterLayout layout = new ClusterLayout(directory.resolve("cluster"));
         cluster = TestClusterWriter.writeCluster(
                 TestClusterOptions.createDefaults(layout.directory(), addresses, GATEWAY_COUNT));

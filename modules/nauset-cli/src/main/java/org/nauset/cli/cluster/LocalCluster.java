@@ -129,9 +129,10 @@ public final class LocalCluster {
         Path logFile = layout.getLogFile(validatorIndex);
         try (Stream<String> lines = Files.lines(logFile, StandardCharsets.ISO_8859_1)) {
             String lastMessage = lines.filter(line -> !line.startsWith("\t"))
-                    .reduce((earlier, later) -> later)
+                    // Other threads may log while the validator stops.
+                    .reduce((earlier, later) -> earlier.contains(" ERROR ") ? earlier : later)
                     .orElse("");
-            throw new CommandException("validator %s exited with exitCode=%s; %s ends with: %s"
+            throw new CommandException("validator %s exited with exitCode=%s; %s has: %s"
                     .formatted(validatorIndex, process.exitValue(), logFile, lastMessage));
         } catch (IOException e) {
             throw new ConfigException(logFile, e);

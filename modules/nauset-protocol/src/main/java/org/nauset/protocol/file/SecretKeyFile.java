@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 
 /** A 32-byte Ed25519 seed or BLS scalar, as one line: {@code nauset-secret-key-v1} and 64 hexadecimal digits. */
 public final class SecretKeyFile {
@@ -20,7 +21,9 @@ public final class SecretKeyFile {
         if (!matcher.matches()) {
             throw new ConfigException(file, "not a key file; expected " + FORMAT_TAG + " and 64 hexadecimal digits");
         }
-        TextFiles.checkSecretPermissions(file);
+        // Applications may write their own key files, and can revoke them. A validator refuses such a file.
+        TextFiles.findPermissionError(file)
+                .ifPresent(error -> LoggerFactory.getLogger(SecretKeyFile.class).warn("{}: {}", file, error));
         return HexFormat.of().parseHex(matcher.group(1));
     }
 

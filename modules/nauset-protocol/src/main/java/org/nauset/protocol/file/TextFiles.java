@@ -14,6 +14,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -85,17 +86,16 @@ public final class TextFiles {
         }
     }
 
-    /** Refuses a secret that every user may read or replace. Its group may, as container platforms require. */
-    public static void checkSecretPermissions(Path file) {
+    /** Returns the cause if every user may read or replace a secret. Its group may, as container platforms require. */
+    public static Optional<String> findPermissionError(Path file) {
         try {
             Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
             if (permissions.contains(PosixFilePermission.OTHERS_READ)
                     || permissions.contains(PosixFilePermission.OTHERS_WRITE)) {
-                throw new ConfigException(
-                        file,
-                        "the secret key has permissions=%s, so other users can read or write it; expected none for others (chmod 600)"
-                                .formatted(PosixFilePermissions.toString(permissions)));
+                return Optional.of("the secret key has permissions=" + PosixFilePermissions.toString(permissions)
+                        + ", so other users can read or write it; expected none for others (chmod 600)");
             }
+            return Optional.empty();
         } catch (IOException e) {
             throw new ConfigException(file, e);
         }

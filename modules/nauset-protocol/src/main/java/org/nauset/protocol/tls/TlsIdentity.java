@@ -101,7 +101,7 @@ public final class TlsIdentity {
                     .generatePrivate(new PKCS8EncodedKeySpec(readPemContent(reader, PRIVATE_KEY_LABEL)));
             X509Certificate certificate = decodeCertificate(readPemContent(reader, CERTIFICATE_LABEL));
             Endorsement.readFrom(certificate);
-            TextFiles.checkSecretPermissions(file);
+
             return new TlsIdentity(privateKey, certificate);
         } catch (GeneralSecurityException | IOException | DecoderException e) {
             throw new ConfigException(file, "invalid TLS identity: " + e.getMessage(), e);

@@ -11,6 +11,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
 import org.nauset.protocol.tls.TlsIdentity;
@@ -27,6 +28,11 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
     }
 
     ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex) {
+        for (Path file : List.of(validatorKeyFile, beaconShareFile, checkpointShareFile, tlsIdentityFile)) {
+            TextFiles.findPermissionError(file).ifPresent(error -> {
+                throw new ConfigException(file, error);
+            });
+        }
         GenesisMember member = genesis.members().get(validatorIndex);
         return new ValidatorCredentials(
                 loadValidatorKey(genesis, validatorIndex),

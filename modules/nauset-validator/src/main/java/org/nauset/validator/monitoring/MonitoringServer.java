@@ -49,6 +49,7 @@ public final class MonitoringServer implements AutoCloseable {
     private final Supplier<Health> livenessCheck;
     private final Supplier<Health> readinessCheck;
     private final EventLoopGroup eventLoops;
+    private final Channel listener;
 
     /** Formats metrics, so that scrapes do not delay probes. A request that its full queue discards times out. */
     private final ExecutorService scrapeExecutor;
@@ -73,20 +74,21 @@ public final class MonitoringServer implements AutoCloseable {
                 threadFactory,
                 new ThreadPoolExecutor.DiscardOldestPolicy());
         try {
-            SocketTransport.bindAddress(
+            listener = SocketTransport.bindAddress(
                     "metrics_listen_address",
                     address,
                     eventLoops,
                     new ConnectionLimiter(MAX_CONNECTION_COUNT, CONNECTION_TIMEOUT),
                     this::configureChannel);
         } catch (ConfigException exception) {
-            close();
+            SocketTransport.stopEventLoops(eventLoops);
             throw exception;
         }
     }
 
     @Override
     public void close() {
+        listener.close().awaitUninterruptibly();
         MoreExecutors.shutdownAndAwaitTermination(scrapeExecutor, Duration.ofSeconds(1));
         SocketTransport.stopEventLoops(eventLoops);
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.tls.ValidatorTrustManager;
@@ -50,6 +51,8 @@ final class PeerConnector implements AutoCloseable {
     /** By peer index, the count of failed dials, which selects one of the addresses of its host name for both lanes. */
     private final AtomicIntegerArray addressCursors;
 
+    private volatile @Nullable Channel listener;
+
     PeerConnector(
             TransportSettings settings, ConnectionContext context, Function<String, ThreadFactory> threadFactories) {
         this.settings = settings;
@@ -73,7 +76,7 @@ final class PeerConnector implements AutoCloseable {
 
     /** @throws ConfigException if the listen address cannot be bound */
     void listenForPeers() {
-        SocketTransport.bindAddress(
+        listener = SocketTransport.bindAddress(
                 "peer_listen_address",
                 settings.listenAddress(),
                 eventLoops,
@@ -135,6 +138,9 @@ final class PeerConnector implements AutoCloseable {
     /** The links must be closed first, so that none dials again. */
     @Override
     public void close() {
+        if (listener != null) {
+            listener.close().awaitUninterruptibly();
+        }
         resolverExecutor.shutdown();
         // A name lookup cannot be interrupted, so the wait for it is short.
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(resolverExecutor, Duration.ofSeconds(1));

@@ -53,11 +53,11 @@ public final class SocketTransport {
     }
 
     /**
-     * Accepts connections until the event loops stop.
+     * Returns the listening channel. Close it before the event loops stop, which could not register a connection.
      *
      * @throws ConfigException if address, the value of configKey, cannot be bound
      */
-    public static void bindAddress(
+    public static Channel bindAddress(
             String configKey,
             NetworkAddress address,
             EventLoopGroup eventLoops,
@@ -74,6 +74,7 @@ public final class SocketTransport {
         if (!result.isSuccess()) {
             throw new ConfigException("cannot listen on %s=%s: %s".formatted(configKey, address, result.cause()));
         }
+        return result.channel();
     }
 
     static ChannelHandler createInitializer(Consumer<Channel> initializer) {

@@ -208,7 +208,8 @@ final class ValidatorAssembly {
                 eventLoops,
                 SocketTransport.getServerChannelType(),
                 extensions.getInterceptors(),
-                ApiLimits.createDefaults(ApiLimits.DEFAULT_MAX_CONNECTION_COUNT));
+                ApiLimits.createDefaults(DescriptorBudget.computeMaxClientConnectionCount(
+                        config.genesis().getValidatorCount(), ApiLimits.DEFAULT_MAX_CONNECTION_COUNT)));
         return resources.addResource(apiServer);
     }
 

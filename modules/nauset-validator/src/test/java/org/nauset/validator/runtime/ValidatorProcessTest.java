@@ -2,6 +2,7 @@ package org.nauset.validator.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,8 +24,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.validator.config.NetworkConfig;
 import org.nauset.validator.config.SoftwareVersion;
 import org.nauset.validator.config.ValidatorConfig;
 
@@ -130,6 +134,26 @@ class ValidatorProcessTest {
 
         TestSupport.waitUntil("the process listens", () -> readLog().contains("listens on"));
         assertThat(readLog()).containsPattern("WARN .*/data is missing or empty.*ceremony install");
+    }
+
+    @Test
+    void keepsDescriptorsFreeWhileIdleConnectionsExceedTheLimit() throws IOException {
+        startCluster(prependShellCommand("ulimit -n 700"));
+        NetworkConfig network = cluster.getConfig(0).network();
+
+        try (Closer sockets = Closer.create()) {
+            for (NetworkAddress address : List.of(
+                    network.clientListenAddress(), network.peerListenAddress(), network.metricsListenAddress())) {
+                for (int count = 0; count < 800; count++) {
+                    sockets.register(new Socket(address.host(), address.port()));
+                }
+            }
+            finalizeInstruction();
+
+            assertThat(cluster.requestPath(0, "/metrics").body())
+                    .containsPattern("process_files_open_files [1-5]\\d\\d\\.0");
+        }
+        assertThat(readLog()).contains("descriptorLimit=700").doesNotContain("Too many open files", "ERROR");
     }
 
     private void finalizeInstruction() {

@@ -1,18 +1,18 @@
 package org.nauset.cli.aot;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.NausetCommand;
 import org.nauset.cli.cluster.ClusterLayout;
@@ -21,15 +21,7 @@ import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
-import org.nauset.client.ClientException;
-import org.nauset.client.Credentials;
-import org.nauset.client.gateway.Gateway;
-import org.nauset.client.gateway.GatewaySettings;
-import org.nauset.client.gateway.GatewayStart;
-import org.nauset.client.gateway.Submission;
-import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.peer.LoopbackPorts;
 import org.nauset.validator.runtime.LibraryPreloader;
@@ -39,27 +31,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The workload from which the JVM records its cache: a temporary cluster on the loopback interface, in one JVM, with
- * load, a restart, a catch-up and the client commands. Its argument is an empty directory.
+ * load, faults and the client commands. The JIT compiler leaves out branches that the profiles lack, and a validator that
+ * takes one must compile the method again. Its argument is an empty directory.
  */
 public final class TrainingRun {
-    private static final int VALIDATOR_COUNT = 4;
-    private static final int RESTARTED_INDEX = VALIDATOR_COUNT - 1;
+    /** The smallest cluster that tolerates two faults. */
+    private static final int VALIDATOR_COUNT = 7;
+
+    private static final int RESTARTED_INDEX = 5;
+    private static final int WIPED_INDEX = 6;
+
+    /** These two have no link to each other, so each fetches the other's units from the rest, as if they were withheld. */
+    private static final List<Integer> UNLINKED_INDEXES = List.of(0, RESTARTED_INDEX);
 
     /** Enough for profiles of the code that parses the genesis and snapshots. Few of them submit. */
     private static final int GATEWAY_COUNT = 1024;
 
-    private static final int ACTIVE_GATEWAY_COUNT = 48;
-    private static final int PAYLOAD_BYTES = 300;
+    /** A window takes about five blocks, so a phase exceeds the lag at which a validator downloads a snapshot. */
+    private static final int INSTRUCTIONS_PER_PHASE = 16_384;
 
-    /** A burst takes about five blocks, so a phase exceeds the lag at which a validator downloads a snapshot. */
-    private static final int BURSTS_PER_PHASE = 14;
-
-    private static final int INSTRUCTIONS_PER_BURST = 1024;
+    private static final int STEADY_OPEN_COUNT = 768;
+    private static final int BURST_OPEN_COUNT = 8192;
     private static final int ROUND_INTERVAL_MILLIS = 10;
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** Seven default caches would exceed the heap. */
+    private static final int CACHE_BYTES = 8 << 20;
 
     private final ClusterLayout layout;
-    private final List<Gateway> gateways = new ArrayList<>();
 
     private TrainingRun(ClusterLayout layout) {
         this.layout = layout;
@@ -77,27 +75,30 @@ public final class TrainingRun {
     }
 
     private void runWorkload() throws Exception {
+        int unusedPort = LoopbackPorts.reservePorts(1 + VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
-                VALIDATOR_COUNT,
-                List.of(ValidatorAddresses.LOOPBACK_HOST),
-                LoopbackPorts.reservePorts(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR));
+                VALIDATOR_COUNT, List.of(ValidatorAddresses.LOOPBACK_HOST), unusedPort + 1);
         TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(layout.directory(), addresses, GATEWAY_COUNT)
-                .withValidatorSettings(
-                        index -> Map.of("round_interval_millis", ROUND_INTERVAL_MILLIS, "min_free_disk_bytes", 0)));
+                .withValidatorSettings(index -> createSettings(index, unusedPort)));
         runCommand("validator", "run", "--help");
         LibraryPreloader.startPreloading();
         List<Validator> validators = new ArrayList<>();
         for (int validatorIndex = 0; validatorIndex < VALIDATOR_COUNT; validatorIndex++) {
             validators.add(startValidator(validatorIndex));
         }
-        try (ClientContext context = ClientContext.open(ClientConfig.read(layout.getReaderConfigFile()))) {
-            openGateways(context);
-            submitBursts();
-            validators.get(RESTARTED_INDEX).close();
-            submitBursts();
-            validators.set(RESTARTED_INDEX, startValidator(RESTARTED_INDEX));
-            submitBursts();
-            gateways.forEach(Gateway::close);
+        try (ClientContext context = ClientContext.open(ClientConfig.read(layout.getReaderConfigFile()));
+                TrainingLoad load = new TrainingLoad(context, layout)) {
+            CompletableFuture<Void> liveReader = CompletableFuture.runAsync(this::readEntries);
+            load.submitInstructions(INSTRUCTIONS_PER_PHASE, STEADY_OPEN_COUNT);
+            load.submitInstructions(INSTRUCTIONS_PER_PHASE, BURST_OPEN_COUNT);
+            CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> List.of(RESTARTED_INDEX, WIPED_INDEX)
+                    .forEach(index -> validators.get(index).close()));
+            load.submitInstructions(INSTRUCTIONS_PER_PHASE, STEADY_OPEN_COUNT);
+            stop.join();
+            MoreFiles.deleteRecursively(layout.getDataDirectory(WIPED_INDEX), RecursiveDeleteOption.ALLOW_INSECURE);
+            List.of(RESTARTED_INDEX, WIPED_INDEX).forEach(index -> validators.set(index, startValidator(index)));
+            load.submitInstructions(INSTRUCTIONS_PER_PHASE, STEADY_OPEN_COUNT);
+            liveReader.join();
         }
         for (ValidatorAddresses validatorAddresses : addresses) {
             URI uri = URI.create("http://" + validatorAddresses.metricsAddress() + "/metrics");
@@ -111,7 +112,7 @@ public final class TrainingRun {
                 "submit",
                 "--config",
                 layout.getGatewayConfigFile(GATEWAY_COUNT - 1).toString());
-        runCommand("tail", "--config", layout.getReaderConfigFile().toString(), "--from", "0", "--count", "20000");
+        readEntries();
         validators.forEach(Validator::close);
     }
 
@@ -120,37 +121,32 @@ public final class TrainingRun {
                 ValidatorConfig.read(layout.getValidatorConfigFile(validatorIndex)), ValidatorExtensions.NONE);
     }
 
-    /** Skips the gateways of the restarted validator, whose failover would only add waiting time. */
-    private void openGateways(ClientContext context) {
-        for (int gatewayIndex = 0; gateways.size() < ACTIVE_GATEWAY_COUNT; gatewayIndex++) {
-            if (gatewayIndex % VALIDATOR_COUNT != RESTARTED_INDEX) {
-                Credentials credentials = ClientConfig.read(layout.getGatewayConfigFile(gatewayIndex))
-                        .readCredentials(CallerRole.GATEWAY);
-                gateways.add(Gateway.open(
-                        context, credentials, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {}));
-            }
-        }
+    private void readEntries() {
+        runCommand(
+                "tail",
+                "--config",
+                layout.getReaderConfigFile().toString(),
+                "--from",
+                "0",
+                "--count",
+                Integer.toString(INSTRUCTIONS_PER_PHASE));
     }
 
-    private void submitBursts() throws InterruptedException, ExecutionException, TimeoutException {
-        Bytes payload = Bytes.wrap(new byte[PAYLOAD_BYTES]);
-        for (int burstIndex = 0; burstIndex < BURSTS_PER_PHASE; burstIndex++) {
-            List<Submission> submissions = new ArrayList<>();
-            for (int i = 0; i < INSTRUCTIONS_PER_BURST; i++) {
-                Gateway gateway = gateways.get(i % gateways.size());
-                gateway.waitForCapacity().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-                try {
-                    submissions.add(gateway.submit(payload));
-                } catch (ClientException e) {
-                    if (e.getCode() != ErrorCode.OVERLOADED) {
-                        throw e;
-                    }
-                }
-            }
-            for (Submission submission : submissions) {
-                submission.outcome().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            }
+    private static Map<String, Object> createSettings(int validatorIndex, int unusedPort) {
+        Map<String, Object> settings = new HashMap<>(Map.of(
+                "round_interval_millis",
+                ROUND_INTERVAL_MILLIS,
+                "min_free_disk_bytes",
+                0,
+                "block_cache_bytes",
+                CACHE_BYTES,
+                "unit_cache_bytes",
+                CACHE_BYTES));
+        if (UNLINKED_INDEXES.contains(validatorIndex)) {
+            UNLINKED_INDEXES.forEach(index -> settings.put(
+                    "peer_addresses." + index, new NetworkAddress(ValidatorAddresses.LOOPBACK_HOST, unusedPort)));
         }
+        return settings;
     }
 
     private static void runCommand(String... arguments) {

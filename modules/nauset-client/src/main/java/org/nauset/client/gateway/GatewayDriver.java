@@ -37,11 +37,11 @@ import org.slf4j.LoggerFactory;
  */
 final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayDriver.class);
-    /** A busy gateway sends one request in this time, or in a fixed fraction of its latency if that is longer. */
+    /** A busy gateway sends at most one request in this time, which is small against a round of 50 ms. */
     private static final long MIN_FLUSH_INTERVAL_MILLIS = 4;
 
     private static final long BATCHING_FLUSH_INTERVAL_MILLIS = 10;
-    private static final int FLUSHES_PER_LATENCY = 64;
+
     /** The interval of steps while the gateway is limited or an envelope is this old. */
     private static final long REVIEW_INTERVAL_MILLIS = 2000;
 
@@ -106,7 +106,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         reviewMillis = startMillis;
         stallReportMillis = startMillis;
         batcher = new EnvelopeBatcher(gatewayId, settings, ports.getGenesis().parameters());
-        inFlightLimit = new InFlightLimit(startMillis);
+        inFlightLimit = new InFlightLimit(ports.getGenesis().parameters(), startMillis);
         errors = new ErrorTally(ports.getGenesis());
         lookups = new ReceiptLookups(ports, this);
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
@@ -248,8 +248,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     private void flushRequests() {
 
-        nextFlushMillis =
-                ports.getMillis() + Math.max(minFlushIntervalMillis, router.getLatencyMillis() / FLUSHES_PER_LATENCY);
+        nextFlushMillis = ports.getMillis() + Math.max(minFlushIntervalMillis, router.getFlushIntervalMillis());
         List<Request> taken;
         synchronized (this) {
             taken = requests;
@@ -300,7 +299,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             PendingEnvelope pending = envelopes.get(index);
             pending.envelope = signedEnvelopes.get(index);
             if (pending.openCount > 0) {
-                router.addEnvelope(pending.envelope, nowMillis);
+                router.addEnvelope(pending.envelope, pending.envelope.getFirstSequence() < firstSequence, nowMillis);
             }
         }
         handleEvent();
@@ -313,11 +312,11 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         if (state == State.CHECKING) {
             checkNextSequence();
         }
-        long waitedMillis = state == State.CONNECTING ? nowMillis - startMillis : router.getOldestAgeMillis(nowMillis);
+        long waitedMillis = state == State.CONNECTING ? nowMillis - startMillis : router.getWaitedMillis(nowMillis);
         if (waitedMillis >= REVIEW_INTERVAL_MILLIS && nowMillis - reviewMillis >= REVIEW_INTERVAL_MILLIS) {
             reviewLateInstructions(waitedMillis, nowMillis);
         }
-        boolean isLimited = table.updateLimit(inFlightLimit, nowMillis);
+        boolean isLimited = table.updateLimit(inFlightLimit, router.isCongested(nowMillis), nowMillis);
         if (isLimited || waitedMillis > 0) {
             dueMillis = Math.min(dueMillis, nowMillis + REVIEW_INTERVAL_MILLIS);
         }

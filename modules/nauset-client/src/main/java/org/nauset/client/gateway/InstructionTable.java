@@ -96,8 +96,9 @@ final class InstructionTable {
     }
 
     /** Returns whether the limit is below the configured one. */
-    synchronized boolean updateLimit(InFlightLimit inFlightLimit, long nowMillis) {
-        limit = Math.min(maxLimit, inFlightLimit.computeLimit(instructions.size(), refusedCount, nowMillis));
+    synchronized boolean updateLimit(InFlightLimit inFlightLimit, boolean isCongested, long nowMillis) {
+        limit = Math.min(
+                maxLimit, inFlightLimit.computeLimit(instructions.size(), refusedCount, isCongested, nowMillis));
         return limit < maxLimit;
     }
 

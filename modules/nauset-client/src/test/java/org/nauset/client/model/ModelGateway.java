@@ -46,6 +46,7 @@ final class ModelGateway implements GatewayPorts {
 
     final Set<Long> forgedSequences = new HashSet<>();
     private final ModelCluster cluster;
+    private final GatewaySettings settings;
     private final BitSet finalSequences = new BitSet();
     /** The application's journal: the submission time of each instruction without a receipt. */
     private final Map<Long, Long> submissionMillis = new HashMap<>();
@@ -54,7 +55,8 @@ final class ModelGateway implements GatewayPorts {
     private long nextOrdinal;
     private long nextSequence;
 
-    ModelGateway(ModelCluster cluster, int memberIndex) {
+    ModelGateway(ModelCluster cluster, int memberIndex, boolean isOrdered) {
+        settings = GatewaySettings.DEFAULTS.withOrdered(isOrdered);
         this.cluster = cluster;
         this.memberIndex = memberIndex;
         gateway = openGateway();
@@ -148,8 +150,7 @@ final class ModelGateway implements GatewayPorts {
     private Gateway openGateway() {
         GatewayStart start = new GatewayStart(
                 nextOrdinal, nextSequence, Maps.asMap(submissionMillis.keySet(), sequence -> PAYLOAD), Set.of());
-        return Gateway.open(
-                this, GatewaySettings.DEFAULTS.withOrdered(cluster.scenario.isOrdered()), start, this::handleReceipt);
+        return Gateway.open(this, settings, start, this::handleReceipt);
     }
 
     private void handleReceipt(Receipt receipt) {

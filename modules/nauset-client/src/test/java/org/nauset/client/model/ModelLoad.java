@@ -11,6 +11,9 @@ import org.nauset.client.model.ModelScenario.Incident;
 final class ModelLoad {
     private static final int GATEWAY_COUNT = 9000;
     private static final double STANDARD_RATE = 40_000;
+    /** The busiest gateways are never ordered, because they need more than one validator. */
+    private static final int UNORDERED_COUNT = 3;
+
     private static final int START_MILLIS = 3000;
 
     private final ModelCluster cluster;
@@ -23,7 +26,8 @@ final class ModelLoad {
         scenario = cluster.scenario;
         cumulativeRates = new double[GATEWAY_COUNT / scenario.scale()];
         for (int index = 0; index < cumulativeRates.length; index++) {
-            gateways.add(new ModelGateway(cluster, index % scenario.validatorCount()));
+            gateways.add(new ModelGateway(
+                    cluster, index % scenario.validatorCount(), scenario.isOrdered() && index >= UNORDERED_COUNT));
         }
         if (scenario.incident() == Incident.HALF_LOAD) {
             assignRates(memberIndex -> Math.min(memberIndex, 1), group -> STANDARD_RATE / 2);

@@ -2,6 +2,7 @@ package org.nauset.client.internal.routing;
 
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.genesis.Genesis;
 
 /** What a gateway's own receipts show about the cluster's speed, and the timeout that follows from it. */
 final class ClusterTiming {
@@ -21,6 +22,15 @@ final class ClusterTiming {
     /** The time constant of the moving averages. */
     private static final double SMOOTHING_MILLIS = 1000;
 
+    /** Flooders and the standard load together fill less of each block than this. */
+    private static final double SATURATED_FULLNESS = 0.75;
+    /** An entry's mean share of its envelope's header and signature. */
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    private final double maxBlockBytes;
+    /** The moving average of the part of a block's capacity that is used. */
+    private double fullness;
+
     private double latencyMillis = 600;
     private double blockIntervalMillis = 100;
     /** The mean of a block's timestamp minus the local send time of its envelopes; NaN before the first sample. */
@@ -32,14 +42,28 @@ final class ClusterTiming {
     private @Nullable BlockHeader newestHeader;
     private @Nullable BlockHeader intervalStartHeader;
 
+    ClusterTiming(Genesis genesis) {
+        maxBlockBytes =
+                (double) genesis.getValidatorCount() * genesis.parameters().maxUnitBytes();
+    }
+
     long getTimeoutMillis() {
         double boundMillis =
                 Math.max(MIN_BOUND_MILLIS, Math.min(MAX_BOUND_MILLIS, MAX_TIMEOUT_BLOCKS * blockIntervalMillis));
+        if (fullness > SATURATED_FULLNESS) {
+            // Envelopes wait in the queues of honest validators too.
+            boundMillis *= 2;
+        }
         return (long) Math.max(MIN_TIMEOUT_MILLIS, Math.min(boundMillis, 1.5 * latencyMillis + 100));
     }
 
     long getLatencyMillis() {
         return (long) latencyMillis;
+    }
+
+    /** The part of their capacity that recent blocks use. Liars can fill only a third. */
+    double getFullness() {
+        return Math.min(1, fullness);
     }
 
     /** When the last new receipt arrived. */
@@ -59,6 +83,9 @@ final class ClusterTiming {
                 && nowMillis - receiptMillis > STALL_MILLIS + blockCount * blockIntervalMillis) {
             stallEndMillis = nowMillis;
         }
+        fullness +=
+                ((header.payloadBytes() + (long) header.entryCount() * ENTRY_OVERHEAD_BYTES) / maxBlockBytes - fullness)
+                        / 2;
         newestHeader = header;
         receiptMillis = nowMillis;
         if (intervalStartHeader == null) {
@@ -80,13 +107,13 @@ final class ClusterTiming {
         }
         double weight = Math.min(0.25, (nowMillis - latencySampleMillis) / SMOOTHING_MILLIS);
         latencySampleMillis = nowMillis;
-        if (isOnlyCopy && sampleMillis < getTimeoutMillis()) {
+        if (isOnlyCopy) {
             double offsetMillis = (double) (header.timestampMillis() - sentMillis);
             clockOffsetMillis = Double.isNaN(clockOffsetMillis)
                     ? offsetMillis
                     : clockOffsetMillis + weight * (offsetMillis - clockOffsetMillis);
         }
-        latencyMillis += weight * (Math.min(sampleMillis, MAX_BOUND_MILLIS) - latencyMillis);
+        latencyMillis += weight * (Math.min(sampleMillis, 2 * getTimeoutMillis()) - latencyMillis);
     }
 
     /** About when, on the local clock, an envelope had to be sent to reach this block; nowMillis if that is unknown. */

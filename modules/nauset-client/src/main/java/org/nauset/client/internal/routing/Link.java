@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * CONNECTING -> READY   the first status call has ended
  * READY -> LATE         a copy has no receipt after the timeout
  * LATE -> READY         no copy is late any more, and none was lost
- * READY, LATE -> FAULTY a copy was lost, or the link has caused several delays in a row
+ * READY, LATE -> FAULTY a copy was lost, a receipt was withheld, or the link has caused several delays in a row
  * FAULTY -> READY       the validator has included a copy that was sent afterwards
  * any -> CLOSED
  * </pre>
@@ -46,6 +46,7 @@ final class Link {
     long progressMillis = ClusterTiming.DISTANT_PAST;
     /** The ordinal of an included copy that has not yet counted towards becoming primary, or -1. */
     long proofOrdinal = -1;
+
     /** The resends and slow refusals since the validator last included a copy that was not resent. */
     int delayCount;
     /** True from sending a trial envelope until the link holds no copy. */

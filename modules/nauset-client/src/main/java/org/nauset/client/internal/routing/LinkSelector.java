@@ -126,6 +126,9 @@ final class LinkSelector {
         runLink = selectReadyLink(null, nowMillis);
         if (runLink == null && isStalled && pool.countConnecting(timing.getTimeoutMillis(), nowMillis) == 0) {
             runLink = selectSuspect(envelope, nowMillis);
+        } else if (runLink == null && !isStalled && nowMillis - envelope.startMillis > timing.getTimeoutMillis()) {
+            // Waiting for room has become as costly as the risk of a loss.
+            runLink = pool.findNearest(link -> link.isSuspect() && link.isIdle() && link.window.hasRoom(nowMillis));
         }
         if (runLink != null) {
             runLinkState = runLink.getState();

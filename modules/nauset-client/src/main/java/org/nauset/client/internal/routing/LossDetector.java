@@ -10,16 +10,20 @@ import org.nauset.protocol.block.Receipt;
  * others have overtaken it, and otherwise only within a budget. See journal/gateway-routing.md.
  */
 final class LossDetector {
-    /** A probe needs neither evidence nor budget. A gateway with no more envelopes than this probes over two links. */
+    /** A probe needs neither evidence nor budget. */
     private static final int PROBE_ENVELOPE_COUNT = 8;
     /** Each final envelope adds this much to the budget, which bounds the duplicates in a slow cluster. */
     private static final double BUDGET_PER_ENVELOPE = 0.1;
+
+    /** While searching, a gateway with at most this many open envelopes resends over two links. */
+    private static final int MAX_DOUBLED_ENVELOPE_COUNT = 64;
 
     private static final int MAX_DELAY_COUNT = 3;
 
     private final LinkPool pool;
     private final LinkSelector selector;
     private final OpenEnvelopes envelopes;
+    private final ReceiptSources sources;
     private final ClusterTiming timing;
     private final boolean isOrdered;
     /** The latest send time of any copy that was included. */
@@ -32,10 +36,16 @@ final class LossDetector {
     private double resendBudget;
 
     LossDetector(
-            LinkPool pool, LinkSelector selector, OpenEnvelopes envelopes, ClusterTiming timing, boolean isOrdered) {
+            LinkPool pool,
+            LinkSelector selector,
+            OpenEnvelopes envelopes,
+            ReceiptSources sources,
+            ClusterTiming timing,
+            boolean isOrdered) {
         this.pool = pool;
         this.selector = selector;
         this.envelopes = envelopes;
+        this.sources = sources;
         this.timing = timing;
         this.isOrdered = isOrdered;
     }
@@ -58,11 +68,26 @@ final class LossDetector {
         }
         // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.
         long timeoutMillis = timing.getTimeoutMillis() / (link.isOnTrial && !isOrdered ? 2 : 1);
-        return Math.max(oldest.sentMillis, timing.getStallEndMillis()) + timeoutMillis + link.getRoundTripMillis();
+        return Math.min(
+                computeStreamDeadlineMillis(link),
+                Math.max(oldest.sentMillis, timing.getStallEndMillis()) + timeoutMillis + link.getRoundTripMillis());
+    }
+
+    /** When the link must deliver a receipt that another link has delivered. This reveals a frozen validator early. */
+    private long computeStreamDeadlineMillis(Link link) {
+        long lagStartMillis = sources.findLagStartMillis(link);
+        return lagStartMillis == Long.MAX_VALUE
+                ? Long.MAX_VALUE
+                : Math.max(lagStartMillis, timing.getStallEndMillis() + timing.getTimeoutMillis())
+                        + timing.getTimeoutMillis() / 3
+                        + link.getRoundTripMillis();
     }
 
     /** Updates the link's state, and queues the envelopes to resend. */
     void checkLink(Link link, long nowMillis) {
+        if (nowMillis >= computeStreamDeadlineMillis(link)) {
+            markFaulty(link, nowMillis);
+        }
         if (nowMillis < computeDeadlineMillis(link)) {
             if (link.isSuspect() && !link.hasReplacedCopies()) {
                 reviewSuspect(link, nowMillis);
@@ -83,9 +108,10 @@ final class LossDetector {
         }
     }
 
-    /** Refusing slowly delays an envelope as much as dropping it does. */
+    /** Refusing slowly delays an envelope as much as dropping it does. Only ordered ones are often skipped honestly. */
     void recordRejection(EnvelopeCopy copy, long nowMillis) {
-        if (nowMillis - copy.sentMillis > timing.getTimeoutMillis() / 2 && ++copy.link.delayCount >= MAX_DELAY_COUNT) {
+        if (nowMillis - copy.sentMillis > timing.getTimeoutMillis() / 2 + copy.link.getRoundTripMillis()
+                && (!isOrdered || ++copy.link.delayCount >= MAX_DELAY_COUNT)) {
             markFaulty(copy.link, nowMillis);
         }
     }
@@ -100,7 +126,9 @@ final class LossDetector {
             if (copy.sentMillis == sentMillis) {
                 link.includedSentMillis = Math.max(link.includedSentMillis, sentMillis);
                 link.progressMillis = Math.min(nowMillis, blockMillis + timing.getLatencyMillis());
-                link.proofOrdinal = link.proofOrdinal < 0 ? receipt.leaf().ordinal() : link.proofOrdinal;
+                if (link.proofOrdinal < 0) {
+                    link.proofOrdinal = receipt.leaf().ordinal();
+                }
                 if (copy.state == EnvelopeCopy.State.IN_FLIGHT || link.isOnTrial) {
                     link.delayCount = 0;
                 }
@@ -115,8 +143,11 @@ final class LossDetector {
             }
         }
         includedSentMillis = Math.max(includedSentMillis, sentMillis);
-        timing.recordLatency(sentMillis, envelope.copies.size() == 1, header, nowMillis);
-        double maxBudget = PROBE_ENVELOPE_COUNT + envelopesPerSecond * timing.getTimeoutMillis() / 1000.0;
+        if (!envelope.isResumed) {
+            timing.recordLatency(sentMillis, envelope.copies.size() == 1, header, nowMillis);
+        }
+        // Enough to move one timeout of envelopes twice.
+        double maxBudget = PROBE_ENVELOPE_COUNT + 2 * envelopesPerSecond * timing.getTimeoutMillis() / 1000.0;
         resendBudget = Math.min(maxBudget, resendBudget + BUDGET_PER_ENVELOPE);
     }
 
@@ -208,6 +239,6 @@ final class LossDetector {
                 envelopes.replaceCopy(copy);
             }
         }
-        envelope.needsTwoCopies = !isOrdered && envelopes.getCount() <= PROBE_ENVELOPE_COUNT;
+        envelope.needsTwoCopies = !isOrdered && envelopes.getCount() <= MAX_DOUBLED_ENVELOPE_COUNT;
     }
 }

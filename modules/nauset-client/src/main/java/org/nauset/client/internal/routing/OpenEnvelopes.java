@@ -22,8 +22,8 @@ final class OpenEnvelopes {
     private long resentCount;
 
     /** Ignores an envelope whose first sequence number already starts an open one, which makes it a repeat. */
-    void addEnvelope(Envelope envelope, long nowMillis) {
-        RoutedEnvelope routed = new RoutedEnvelope(envelope, nowMillis);
+    void addEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
+        RoutedEnvelope routed = new RoutedEnvelope(envelope, isResumed, nowMillis);
         if (envelopes.putIfAbsent(routed.key, routed) == null) {
             queue.add(routed);
         }
@@ -49,11 +49,9 @@ final class OpenEnvelopes {
         return resentCount;
     }
 
-    /** 0 if no envelope is open. */
-    long getOldestAgeMillis(long nowMillis) {
-        return envelopes.isEmpty()
-                ? 0
-                : nowMillis - envelopes.values().iterator().next().createdMillis;
+    @Nullable
+    RoutedEnvelope findOldest() {
+        return envelopes.isEmpty() ? null : envelopes.values().iterator().next();
     }
 
     @Nullable
@@ -78,8 +76,12 @@ final class OpenEnvelopes {
             envelope.copies.removeIf(copy -> copy.link.getState() == Link.State.CLOSED);
         }
         envelope.copies.add(link.addCopy(envelope, nowMillis));
-        resentCount += envelope.wasSent ? 1 : 0;
-        envelope.wasSent = true;
+        if (envelope.wasSent) {
+            resentCount++;
+        } else {
+            envelope.wasSent = true;
+            envelope.startMillis = nowMillis;
+        }
     }
 
     /** Stops waiting for a copy in flight, and queues its envelope unless another copy is in flight. */

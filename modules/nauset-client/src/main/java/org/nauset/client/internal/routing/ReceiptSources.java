@@ -19,9 +19,14 @@ final class ReceiptSources {
         final long startMillis;
         long neededMillis;
         long endOrdinal;
+        /** Another stream had delivered up to this ordinal, exclusive, at awaitedMillis. */
+        long awaitedOrdinal;
 
-        Source(Link link, long nowMillis) {
+        long awaitedMillis;
+
+        Source(Link link, long fromOrdinal, long nowMillis) {
             this.link = link;
+            endOrdinal = fromOrdinal;
             startMillis = nowMillis;
             neededMillis = nowMillis;
         }
@@ -76,6 +81,12 @@ final class ReceiptSources {
         return source != null && source.endOrdinal > ordinal;
     }
 
+    /** Since when the link's stream has lacked a receipt that another has delivered, or Long.MAX_VALUE. */
+    long findLagStartMillis(Link link) {
+        Source source = findSource(link);
+        return source != null && source.endOrdinal < source.awaitedOrdinal ? source.awaitedMillis : Long.MAX_VALUE;
+    }
+
     boolean isEmpty() {
         return sources.isEmpty();
     }
@@ -108,6 +119,10 @@ final class ReceiptSources {
         boolean isRacing = primary == null && !timing.hasRecentBlock(nowMillis);
         for (int index = sources.size() - 1; index >= 0; index--) {
             Source source = sources.get(index);
+            if (source.endOrdinal >= source.awaitedOrdinal) {
+                source.awaitedOrdinal = nextOrdinal;
+                source.awaitedMillis = nowMillis;
+            }
             if (isRacing
                     || wasRacing
                     || source.link.isOnTrial
@@ -121,7 +136,7 @@ final class ReceiptSources {
     }
 
     private void startSource(Link link, long nowMillis) {
-        sources.add(new Source(link, nowMillis));
+        sources.add(new Source(link, nextOrdinal, nowMillis));
         link.connection.startReceipts(nextOrdinal);
     }
 

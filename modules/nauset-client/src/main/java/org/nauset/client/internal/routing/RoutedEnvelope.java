@@ -10,7 +10,10 @@ import org.nauset.protocol.envelope.Envelope;
 final class RoutedEnvelope {
     final Envelope envelope;
     final long key;
-    final long createdMillis;
+    /** True if an earlier process may have sent it, so that the time to its receipt measures nothing. */
+    final boolean isResumed;
+    /** When it was first sent, and until then when it was signed. */
+    long startMillis;
     /** The copies that a validator may still include, oldest first. */
     final List<EnvelopeCopy> copies = new ArrayList<>(1);
 
@@ -20,10 +23,11 @@ final class RoutedEnvelope {
     boolean wasSent;
     boolean isFinished;
 
-    RoutedEnvelope(Envelope envelope, long nowMillis) {
+    RoutedEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
+        this.isResumed = isResumed;
         this.envelope = envelope;
         key = computeKey(envelope);
-        createdMillis = nowMillis;
+        startMillis = nowMillis;
     }
 
     static long computeKey(Envelope envelope) {

@@ -43,10 +43,12 @@ public final class Router {
     /** An envelope of this age has been kept out by every link, even if they serve others. */
     private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
 
+    private static final long MAX_FLUSH_INTERVAL_MILLIS = 250;
+
     private final GatewayPorts ports;
     private final Listener listener;
     private final boolean isOrdered;
-    private final ClusterTiming timing = new ClusterTiming();
+    private final ClusterTiming timing;
     private final OpenEnvelopes envelopes = new OpenEnvelopes();
     private final SlidingCounter envelopesPerSecond = new SlidingCounter(4, 250);
     private final LinkPool pool;
@@ -54,6 +56,7 @@ public final class Router {
     private final LossDetector lossDetector;
     private final ReceiptSources sources;
     private boolean hasHadReadyLink;
+    private long backlogMillis = ClusterTiming.DISTANT_PAST;
     /** Both are cleared by a receipt. */
     private @Nullable ClientException lastRejection;
 
@@ -64,6 +67,7 @@ public final class Router {
         this.listener = listener;
         this.isOrdered = isOrdered;
         long unitBytes = ports.getGenesis().parameters().maxUnitBytes();
+        timing = new ClusterTiming(ports.getGenesis());
         sources = new ReceiptSources(timing, nextOrdinal);
         pool = new LinkPool(
                 ports,
@@ -71,11 +75,12 @@ public final class Router {
                 LinkListener::new,
                 this::handleClosedLink);
         selector = new LinkSelector(pool, timing, ports.getRandom(), isOrdered);
-        lossDetector = new LossDetector(pool, selector, envelopes, timing, isOrdered);
+        lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
     }
 
-    public void addEnvelope(Envelope signedEnvelope, long nowMillis) {
-        envelopes.addEnvelope(signedEnvelope, nowMillis);
+    /** @param isResumed true if an earlier process may have sent it */
+    public void addEnvelope(Envelope signedEnvelope, boolean isResumed, long nowMillis) {
+        envelopes.addEnvelope(signedEnvelope, isResumed, nowMillis);
         envelopesPerSecond.addCount(1, nowMillis);
     }
 
@@ -99,8 +104,8 @@ public final class Router {
             lossDetector.checkLink(link, nowMillis);
             checkProof(link);
         }
-        long oldestAgeMillis = envelopes.getOldestAgeMillis(nowMillis);
-        long silenceMillis = Math.min(oldestAgeMillis, nowMillis - timing.getReceiptMillis());
+        long waitedMillis = getWaitedMillis(nowMillis);
+        long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
         sendQueued(silenceMillis >= timing.getTimeoutMillis(), nowMillis);
         sources.updateSources(selector.findPrimary(), nowMillis);
         Link firstSource = sources.isEmpty() ? pool.findNearest(Link::isReady) : null;
@@ -108,7 +113,7 @@ public final class Router {
             sources.addSource(firstSource, nowMillis);
         }
         long dueMillis = pool.maintainLinks(
-                computeDemand(oldestAgeMillis, silenceMillis),
+                computeDemand(waitedMillis, silenceMillis),
                 envelopesPerSecond.getSum(nowMillis),
                 timing.getTimeoutMillis(),
                 nowMillis);
@@ -132,14 +137,30 @@ public final class Router {
         sources.skipOrdinal();
     }
 
-    /** The moving average of the time from sending an envelope to its receipt. */
-    public long getLatencyMillis() {
-        return timing.getLatencyMillis();
+    /**
+     * How long to collect instructions for one request. As blocks fill, validators run short of processor time, and up to
+     * an eighth more latency buys fewer requests and more merged envelopes.
+     */
+    public long getFlushIntervalMillis() {
+        double fullness = timing.getFullness();
+        return Math.min(MAX_FLUSH_INTERVAL_MILLIS, (long) (fullness * fullness * timing.getLatencyMillis() / 8));
     }
 
-    /** 0 if no envelope is open. */
-    public long getOldestAgeMillis(long nowMillis) {
-        return envelopes.getOldestAgeMillis(nowMillis);
+    /** The age of the oldest open envelope, without the time that it queued behind others; 0 if there is none. */
+    public long getWaitedMillis(long nowMillis) {
+        RoutedEnvelope oldest = envelopes.findOldest();
+        if (oldest == null) {
+            return 0;
+        }
+        return nowMillis
+                - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
+    }
+
+    /** True if envelopes wait for room, a validator has recently reported a backlog, and blocks confirm a high load. */
+    public boolean isCongested(long nowMillis) {
+        return envelopes.peekQueued() != null
+                && nowMillis - backlogMillis < timing.getTimeoutMillis()
+                && timing.getFullness() > 0.5;
     }
 
     public RouterStatistics createStatistics() {
@@ -209,9 +230,9 @@ public final class Router {
         }
     }
 
-    private LinkPool.Demand computeDemand(long oldestAgeMillis, long silenceMillis) {
+    private LinkPool.Demand computeDemand(long waitedMillis, long silenceMillis) {
         long timeoutMillis = timing.getTimeoutMillis();
-        if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || oldestAgeMillis >= MAX_ENVELOPE_AGE_MILLIS) {
+        if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {
             return LinkPool.Demand.REPLACEMENT;
         }
         if (envelopes.peekQueued() != null) {
@@ -222,7 +243,7 @@ public final class Router {
         if (!hasHadReadyLink) {
             return LinkPool.Demand.FIRST_LINK;
         }
-        return oldestAgeMillis >= timeoutMillis ? LinkPool.Demand.FAILOVER : LinkPool.Demand.NONE;
+        return waitedMillis >= timeoutMillis ? LinkPool.Demand.FAILOVER : LinkPool.Demand.NONE;
     }
 
     private void handleClosedLink(Link link) {
@@ -281,6 +302,7 @@ public final class Router {
             }
             if (isOverloaded || (response.getHasBacklog() && !isOrdered)) {
                 link.window.reduceLimit(isOverloaded, nowMillis);
+                backlogMillis = nowMillis;
             }
             listener.handleEvent();
         }
@@ -297,8 +319,7 @@ public final class Router {
                 long nowMillis = ports.getMillis();
                 lastRejection = null;
                 lastFailure = null;
-                timing.recordBlock(
-                        receipts.get(0).checkpoint().header(), envelopes.getOldestAgeMillis(nowMillis), nowMillis);
+                timing.recordBlock(receipts.get(0).checkpoint().header(), getWaitedMillis(nowMillis), nowMillis);
             }
             for (Receipt receipt : receipts) {
                 if (sources.acceptOrdinal(link, receipt.leaf().ordinal())) {

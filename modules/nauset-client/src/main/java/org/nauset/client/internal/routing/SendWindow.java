@@ -8,6 +8,9 @@ final class SendWindow {
     /** Also bounds the retry delay that a validator asks for. */
     private static final long MAX_PAUSE_MILLIS = 1000;
 
+    /** After this time without a reduction, the limit doubles per latency instead of growing by a quarter. */
+    private static final long QUIET_MILLIS = 1000;
+
     private final long maxBytes;
     /** An eighth of a unit, which hardly lengthens a queue. Below it, the limit doubles per latency. */
     private final long smallBytes;
@@ -49,7 +52,8 @@ final class SendWindow {
     void recordInclusion(int sizeBytes, long sentMillis) {
         pauseCount = 0;
         if (sentMillis > reductionMillis) {
-            limitBytes = Math.min(maxBytes, limitBytes + (limitBytes < smallBytes ? sizeBytes : sizeBytes / 4));
+            boolean doubles = limitBytes < smallBytes || sentMillis - reductionMillis > QUIET_MILLIS;
+            limitBytes = Math.min(maxBytes, limitBytes + (doubles ? sizeBytes : sizeBytes / 4));
         }
     }
 

@@ -1,7 +1,7 @@
 package org.nauset.protocol.block;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -14,61 +14,74 @@ import org.nauset.protocol.encoding.MalformedException;
  * root of an empty tree is the zero digest.
  */
 public final class MerkleTree {
-    /** The encoded leaves, so that a receipt needs no payload. */
-    private final Bytes leaves;
     /**
-     * The levels above the leaf digests, of which a path needs only one. Each holds its nodes' bytes in one array, which
-     * keeps the tree cheap for the garbage collector.
+     * The encoded leaves, so that a receipt needs no payload, and then each level above the leaf digests, of which a path
+     * needs only one. One array keeps the tree cheap for the garbage collector.
      */
-    private final List<Bytes> upperLevels = new ArrayList<>();
+    private final Bytes content;
 
+    private final int leafCount;
     private final Digest root;
 
     /** Hashes every payload. */
     public MerkleTree(List<Entry> entries) {
-        ByteWriter leafWriter = new ByteWriter(Math.multiplyExact(entries.size(), EntryLeaf.SIZE_BYTES));
+        leafCount = entries.size();
+        // Each of the fewer than Integer.SIZE levels may repeat one node.
+        ByteWriter writer = new ByteWriter(Math.multiplyExact(leafCount, EntryLeaf.SIZE_BYTES + Digest.SIZE_BYTES)
+                + Math.min(leafCount, Integer.SIZE) * Digest.SIZE_BYTES);
         for (Entry entry : entries) {
-            entry.computeLeaf().write(leafWriter);
+            entry.computeLeaf().write(writer);
         }
-        leaves = leafWriter.toBytes();
-        ByteWriter leafDigests = new ByteWriter(entries.size() * Digest.SIZE_BYTES);
-        for (int index = 0; index < entries.size(); index++) {
-            leafDigests.writeDigest(computeLeafDigest(index));
+        Bytes leaves = writer.toBytes();
+        ByteWriter leafDigests = new ByteWriter(leafCount * Digest.SIZE_BYTES);
+        for (int index = 0; index < leafCount; index++) {
+            leafDigests.writeDigest(Digest.compute(Domain.LEAF, sliceLeaf(leaves, index)));
         }
         Bytes level = leafDigests.toBytes();
         while (level.getLength() > Digest.SIZE_BYTES) {
-            level = computeParentLevel(level);
-            upperLevels.add(level);
+            level = appendParentLevel(level, writer);
         }
         root = level.isEmpty() ? Digest.ZERO : Digest.decode(level);
+        content = writer.toBytes();
+    }
+
+    private MerkleTree(Bytes content, int leafCount, Digest root) {
+        this.content = content;
+        this.leafCount = leafCount;
+        this.root = root;
     }
 
     public Digest getRoot() {
         return root;
     }
 
-    /** The approximate heap size. */
-    public long getSizeBytes() {
-        return (long) leaves.getLength() / EntryLeaf.SIZE_BYTES * (EntryLeaf.SIZE_BYTES + Digest.SIZE_BYTES);
+    public int getSizeBytes() {
+        return content.getLength();
+    }
+
+    /** Returns a tree that uses {@link #getSizeBytes} bytes of array, and is valid until the caller overwrites them. */
+    public MerkleTree copyInto(byte[] array, int offset) {
+        System.arraycopy(content.getArray(), content.getOffset(), array, offset, content.getLength());
+        return new MerkleTree(Bytes.wrap(array).slice(offset, content.getLength()), leafCount, root);
     }
 
     public Bytes getEncodedLeaf(int leafIndex) {
-        return leaves.slice(leafIndex * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
+        return sliceLeaf(content, Objects.checkIndex(leafIndex, leafCount));
     }
 
     /** The concatenated sibling digests from the leaf upward. */
     public Bytes getPath(int leafIndex) {
-        ByteWriter path = new ByteWriter(upperLevels.size() * Digest.SIZE_BYTES);
-        if ((leafIndex ^ 1) * EntryLeaf.SIZE_BYTES < leaves.getLength()) {
-            path.writeDigest(computeLeafDigest(leafIndex ^ 1));
+        ByteWriter path =
+                new ByteWriter((Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1)) * Digest.SIZE_BYTES);
+        if ((leafIndex ^ 1) < leafCount) {
+            path.writeDigest(Digest.compute(Domain.LEAF, getEncodedLeaf(leafIndex ^ 1)));
         }
-        int index = leafIndex;
-        for (Bytes level : upperLevels) {
-            index >>= 1;
-            int siblingOffset = (index ^ 1) * Digest.SIZE_BYTES;
-            if (siblingOffset < level.getLength()) {
-                path.writeFixedBytes(level.slice(siblingOffset, Digest.SIZE_BYTES));
+        int levelOffset = leafCount * EntryLeaf.SIZE_BYTES;
+        for (int index = leafIndex >> 1, size = (leafCount + 1) >> 1; size > 1; index >>= 1, size = (size + 1) >> 1) {
+            if ((index ^ 1) < size) {
+                path.writeFixedBytes(content.slice(levelOffset + (index ^ 1) * Digest.SIZE_BYTES, Digest.SIZE_BYTES));
             }
+            levelOffset += size * Digest.SIZE_BYTES;
         }
         return path.toBytes();
     }
@@ -92,18 +105,18 @@ public final class MerkleTree {
         });
     }
 
-    private Digest computeLeafDigest(int leafIndex) {
-        return Digest.compute(Domain.LEAF, getEncodedLeaf(leafIndex));
+    private static Bytes sliceLeaf(Bytes leaves, int leafIndex) {
+        return leaves.slice(leafIndex * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
     }
 
-    private static Bytes computeParentLevel(Bytes level) {
+    private static Bytes appendParentLevel(Bytes level, ByteWriter writer) {
         int pairBytes = 2 * Digest.SIZE_BYTES;
-        ByteWriter parents = new ByteWriter(level.getLength() / 2 + Digest.SIZE_BYTES);
+        int startOffset = writer.getLength();
         int offset = 0;
         for (; offset + pairBytes <= level.getLength(); offset += pairBytes) {
-            parents.writeDigest(Digest.compute(Domain.NODE, level.slice(offset, pairBytes)));
+            writer.writeDigest(Digest.compute(Domain.NODE, level.slice(offset, pairBytes)));
         }
-        return parents.writeFixedBytes(level.slice(offset, level.getLength() - offset))
-                .toBytes();
+        writer.writeFixedBytes(level.slice(offset, level.getLength() - offset));
+        return writer.toBytes().slice(startOffset, writer.getLength() - startOffset);
     }
 }

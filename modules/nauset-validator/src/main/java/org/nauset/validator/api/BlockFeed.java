@@ -1,8 +1,5 @@
 package org.nauset.validator.api;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,12 +11,6 @@ import org.nauset.protocol.block.CertifiedBlock;
 
 /** Distributes certified blocks to the open streams on a thread of its own, and keeps the recent ones' receipts. */
 final class BlockFeed implements AutoCloseable {
-    /** 13 s of the shortest rounds. A gateway fails over within about 2 s. */
-    static final int MAX_RECENT_BLOCK_COUNT = 256;
-
-    /** An entry takes 133 bytes, so this holds 10 s up to 125,000 entries per second. */
-    private static final long MAX_RECENT_BYTES = 160 << 20;
-
     /**
      * The largest burst of blocks that one late decision releases is about this long. On overflow the oldest block is
      * dropped, and the streams read it from the archive.
@@ -28,16 +19,13 @@ final class BlockFeed implements AutoCloseable {
 
     private final ApiContext context;
     private final ExecutorService executor;
-    private final long maxRecentBytes =
-            Math.min(MAX_RECENT_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    private final RecentBlocks recentBlocks = new RecentBlocks();
     private final Set<ReceiptStream> receiptStreams = ConcurrentHashMap.newKeySet();
     private final Set<EntryStream> entryStreams = ConcurrentHashMap.newKeySet();
     private volatile @Nullable CertifiedBlock newestBlock;
-    private volatile List<ReceiptBlock> publishedBlocks = List.of();
 
-    // Only the feed thread uses these fields.
-    private final Deque<ReceiptBlock> recentBlocks = new ArrayDeque<>();
-    private long recentBytes;
+    /** Used only by the feed thread. The first block always counts as a jump, since replayed blocks are not reported. */
+    private long distributedHeight = -1;
 
     BlockFeed(ApiContext context) {
         this.context = context;
@@ -75,15 +63,9 @@ final class BlockFeed implements AutoCloseable {
                 : newest.getHeader().getEndPosition();
     }
 
-    /** Consecutive blocks, oldest first. Every later block has yet to reach the streams. */
-    List<ReceiptBlock> getRecentBlocks() {
-        return publishedBlocks;
-    }
-
-    /** Long.MAX_VALUE if there is no recent block. */
-    long getFirstRecentHeight() {
-        List<ReceiptBlock> blocks = publishedBlocks;
-        return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().getHeight();
+    /** Every later block has yet to reach the streams. */
+    RecentBlocks getRecentBlocks() {
+        return recentBlocks;
     }
 
     void addReceiptStream(ReceiptStream stream) {
@@ -126,7 +108,7 @@ final class BlockFeed implements AutoCloseable {
 
     /** Gives an old block to every stream that is behind and needs it next, and returns their number. Any thread. */
     int shareReplayedBlock(CertifiedBlock block) {
-        ReceiptBlock receipts = new ReceiptBlock(block);
+        ReceiptBlock receipts = new ReceiptBlock(block, block.tree());
         int streamCount = 0;
         for (ReceiptStream stream : receiptStreams) {
             streamCount += stream.tryReplayBlock(receipts) ? 1 : 0;
@@ -135,16 +117,9 @@ final class BlockFeed implements AutoCloseable {
     }
 
     private void distributeBlock(CertifiedBlock block) {
-        // The first block counts as a jump too, since replayed blocks are not reported.
-        boolean isJump = recentBlocks.isEmpty() || recentBlocks.getLast().getHeight() + 1 != block.getHeight();
-        ReceiptBlock receipts = new ReceiptBlock(block);
-        recentBytes += receipts.getSizeBytes();
-        while (!recentBlocks.isEmpty()
-                && (isJump || recentBlocks.size() == MAX_RECENT_BLOCK_COUNT || recentBytes > maxRecentBytes)) {
-            recentBytes -= recentBlocks.removeFirst().getSizeBytes();
-        }
-        recentBlocks.add(receipts);
-        publishedBlocks = List.copyOf(recentBlocks);
+        boolean isJump = block.getHeight() != distributedHeight + 1;
+        distributedHeight = block.getHeight();
+        ReceiptBlock receipts = recentBlocks.addBlock(block);
         for (ReceiptStream stream : receiptStreams) {
             stream.deliverLiveBlock(receipts);
             if (isJump) {

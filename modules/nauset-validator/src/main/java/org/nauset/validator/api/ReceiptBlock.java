@@ -15,8 +15,7 @@ import org.nauset.protocol.grpc.LeafProof;
 import org.nauset.protocol.grpc.ReceiptBatch;
 
 /**
- * The receipts of one block, indexed by client. It holds no payload and no object per entry, so keeping it costs the
- * garbage collector little. Immutable.
+ * The receipts of one block, indexed by client. It holds no payload and no object per entry.
  */
 final class ReceiptBlock {
     static final int NO_INDEX = -1;
@@ -33,10 +32,11 @@ final class ReceiptBlock {
     /** For each entry, the index of its client's next one. */
     private final int[] nextIndexes;
 
-    ReceiptBlock(CertifiedBlock block) {
+    /** @param tree the block's tree, or a copy of it */
+    ReceiptBlock(CertifiedBlock block, MerkleTree tree) {
         height = block.getHeight();
         checkpoint = ApiMessages.toByteString(block.checkpoint().encode());
-        tree = block.tree();
+        this.tree = tree;
         List<Entry> entries = block.entries();
         nextIndexes = new int[entries.size()];
         firstIndexes = new int[entries.size() * 3 / 2 + 1];
@@ -57,8 +57,12 @@ final class ReceiptBlock {
         return height;
     }
 
-    long getSizeBytes() {
-        return OBJECT_BYTES + tree.getSizeBytes() + (long) Integer.BYTES * (firstIndexes.length + nextIndexes.length);
+    int getTreeBytes() {
+        return tree.getSizeBytes();
+    }
+
+    long getIndexBytes() {
+        return OBJECT_BYTES + (long) Integer.BYTES * (firstIndexes.length + nextIndexes.length);
     }
 
     /** The index of the client's first entry, or NO_INDEX. */

@@ -52,14 +52,14 @@ final class ReceiptQuery {
         if (!context.clients().isSequenceFinal(gatewayId, sequence)) {
             checkSequenceMayBeFinal();
         }
-        if (!trySendRecentReceipt()) {
+        if (!feed.getRecentBlocks().searchBlocks(this::trySendRecentReceipt)) {
             archiveStep.requestStep();
         }
     }
 
-    private boolean trySendRecentReceipt() {
+    private boolean trySendRecentReceipt(List<ReceiptBlock> blocks) {
         int remainingCount = MAX_SEARCHED_ENTRY_COUNT;
-        for (ReceiptBlock block : feed.getRecentBlocks().reversed()) {
+        for (ReceiptBlock block : blocks.reversed()) {
             int index = block.findFirstIndex(gatewayId);
             for (; index != NO_INDEX && remainingCount > 0; index = block.getNextIndex(index), remainingCount--) {
                 EntryLeaf leaf = block.getLeaf(index);

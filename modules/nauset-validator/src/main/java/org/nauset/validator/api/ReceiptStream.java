@@ -111,10 +111,17 @@ final class ReceiptStream {
 
     /** Runs on the connection's event loop, so a stream that stops being ready stays so until {@link #handleReady}. */
     private synchronized void replayFromMemory() {
-        if (!isBehind || finishCatchUp() || !responses.isReady()) {
-            return;
+        if (canReplay() && !feed.getRecentBlocks().searchBlocks(this::tryReplayRecentBlocks)) {
+            archiveStep.requestStep();
         }
-        List<ReceiptBlock> blocks = feed.getRecentBlocks();
+    }
+
+    private boolean canReplay() {
+        return isBehind && !finishCatchUp() && responses.isReady();
+    }
+
+    /** Returns false if the next receipt is older than blocks. */
+    private boolean tryReplayRecentBlocks(List<ReceiptBlock> blocks) {
         boolean hasLaterReceipt = false;
         for (int blockIndex = blocks.size() - 1; blockIndex >= 0; blockIndex--) {
             ReceiptBlock block = blocks.get(blockIndex);
@@ -124,16 +131,16 @@ final class ReceiptStream {
                     tryReplayBlock(blocks.get(index));
                 }
                 isBehind = !responses.isReady();
-                return;
+                return true;
             }
             hasLaterReceipt |= firstIndex != NO_INDEX;
         }
         if (hasLaterReceipt || nextOrdinal < context.clients().getMinCertifiedEntryCount(gatewayId)) {
-            archiveStep.requestStep();
-        } else {
-            // An entry of the gateway awaits its checkpoint. Its live block shows whether anything older is missing.
-            isBehind = false;
+            return false;
         }
+        // An entry of the gateway awaits its checkpoint. Its live block shows whether anything older is missing.
+        isBehind = false;
+        return true;
     }
 
     /** Reads one block. */
@@ -151,7 +158,7 @@ final class ReceiptStream {
         long ordinal;
         ApiError missError;
         synchronized (this) {
-            if (!isBehind || finishCatchUp() || !responses.isReady()) {
+            if (!canReplay()) {
                 return false;
             }
             ordinal = nextOrdinal;
@@ -162,7 +169,8 @@ final class ReceiptStream {
         if (block != null) {
             if (feed.shareReplayedBlock(block) > 1) {
                 sharedHeight = block.getHeight() + 1;
-                sharedEndHeight = Math.min(sharedHeight + MAX_SHARED_BLOCKS, feed.getFirstRecentHeight());
+                sharedEndHeight = Math.min(
+                        sharedHeight + MAX_SHARED_BLOCKS, feed.getRecentBlocks().getFirstHeight());
             }
             return true;
         }

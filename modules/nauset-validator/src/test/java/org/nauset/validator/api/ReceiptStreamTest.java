@@ -63,7 +63,7 @@ final class ReceiptStreamTest {
     void replaysToSeveralGatewaysFromDifferentOrdinalsWithoutGapOrRepeat() throws Exception {
         TestCaller other = getGateway(1);
         // The first 200 blocks are only in the archive.
-        int blockCount = 200 + BlockFeed.MAX_RECENT_BLOCK_COUNT;
+        int blockCount = 200 + RecentBlocks.MAX_BLOCK_COUNT;
         for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
             fixture.appendBlock(3, gateway, other);
         }
@@ -83,14 +83,14 @@ final class ReceiptStreamTest {
         fixture.archiveBlock(5, gateway, idleGateway);
         var markerStream = watchReceipts(fixture.connectAs(getGateway(1)), 0);
         waitUntil(() -> fixture.server.getReceiptStreamCount() == 1);
-        for (int blockIndex = 0; blockIndex < BlockFeed.MAX_RECENT_BLOCK_COUNT; blockIndex++) {
+        for (int blockIndex = 0; blockIndex < RecentBlocks.MAX_BLOCK_COUNT; blockIndex++) {
             fixture.appendBlock(2, gateway, getGateway(1));
             markerStream.takeResponse();
         }
         fixture.ledger.archiveReadCount.set(0);
 
         NausetStub stub = fixture.connectAs(gateway);
-        expectOrdinals(watchReceipts(stub, 6), 6, 5 + 2 * BlockFeed.MAX_RECENT_BLOCK_COUNT);
+        expectOrdinals(watchReceipts(stub, 6), 6, 5 + 2 * RecentBlocks.MAX_BLOCK_COUNT);
         expectOrdinals(getReceipt(stub, 5), 5, 6);
         fixture.ledger.uncertifiedEntryCount = 1;
         CertifiedBlock uncertified = fixture.applyBlock(1, idleGateway);

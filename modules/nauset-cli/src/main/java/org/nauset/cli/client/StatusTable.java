@@ -9,7 +9,7 @@ import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Formats validators' reports for people. */
 final class StatusTable {
-    private static final String ROW_FORMAT = "%3s %-16.16s %-11s %9s %9s %13s %7s %5s %9s %9s  %s";
+    private static final String ROW_FORMAT = "%3s %-16.16s %-11s %9s %9s %13s %7s %5s %9s %9s %-7.16s  %s";
     private static final String DEALER_KEYS_NOTE = "test-only dealer keys";
 
     private StatusTable() {}
@@ -61,6 +61,7 @@ final class StatusTable {
                 "PEERS",
                 "LOG GB",
                 "FREE GB",
+                "VERSION",
                 "NOTES"));
         reports.forEach((index, report) ->
                 lines.add(formatRow(index, genesis.members().get(index).name(), report)));
@@ -88,6 +89,7 @@ final class StatusTable {
                         status.getConnectedPeersCount(),
                         formatGigabytes(status.getStoredBytes()),
                         formatGigabytes(status.getFreeDiskBytes()),
+                        status.getSoftwareVersion().isEmpty() ? "0.1.0" : status.getSoftwareVersion(),
                         String.join("; ", notes));
             }
         };

@@ -7,6 +7,7 @@ import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ValidatorStatus;
+import org.nauset.validator.config.SoftwareVersion;
 
 /** The state of the validator, as the client API reports it and as submissions depend on it. */
 public record ServiceStatus(
@@ -61,6 +62,7 @@ public record ServiceStatus(
     ValidatorStatus.Builder toMessage() {
         return ValidatorStatus.newBuilder()
                 .setPhase(ValidatorStatus.Phase.valueOf(core.phase().name()))
+                .setSoftwareVersion(SoftwareVersion.VERSION)
                 .setLastSignedRound(core.lastSignedRound())
                 .setQuorumRound(core.quorumRound())
                 .setDecidedHeight(core.decidedHeight())

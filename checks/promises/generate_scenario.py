@@ -37,6 +37,9 @@ def generate_scenario(seed):
                 actions.discard("unordered_copies")
             for action in sorted(actions):
                 faults.append({"action": action, "at_seconds": 0, "validators": [validator_index]})
+                if action in ("fork", "staggered_fork"):
+                    # Two variants stay unnoticed if no honest validator links both, as when their creator also forges.
+                    faults[-1]["conflicting_unit_count"] = 100
     for action in generator.choices(TEMPORARY_ACTIONS, k=TEMPORARY_FAULT_COUNT):
         max_count = validator_count - 1 if "partition" in action else validator_count
         count = generator.choice([1, 1, 2, max_count // 2, max_count])

@@ -181,11 +181,15 @@ public final class ValidatorSupervisor implements AutoCloseable {
         process = null;
         int exitCode = exitedProcess.getExitCode();
         double faultTimeSeconds = clock.getFaultTimeSeconds();
-        hasExitedOnFullDisk = faults.stream()
-                .anyMatch(fault -> fault.action() == FaultAction.DISK_FULL
-                        && faultTimeSeconds >= fault.atSeconds()
-                        && clock.toFaultTimeSeconds(exitedProcess.getStartUnixMillis()) < fault.untilSeconds()
-                        && faultTimeSeconds < fault.untilSeconds() + FULL_DISK_EXIT_SECONDS);
+        // A running validator waits for free space, so only a start may fail.
+        hasExitedOnFullDisk =
+                history.findNewestSample().filter(MetricsSample::isActive).isEmpty()
+                        && faults.stream()
+                                .anyMatch(fault -> fault.action() == FaultAction.DISK_FULL
+                                        && faultTimeSeconds >= fault.atSeconds()
+                                        && clock.toFaultTimeSeconds(exitedProcess.getStartUnixMillis())
+                                                < fault.untilSeconds()
+                                        && faultTimeSeconds < fault.untilSeconds() + FULL_DISK_EXIT_SECONDS);
         if (hasExitedOnFullDisk || (setup.restartsAfterSignal() && exitCode > SIGNAL_EXIT_CODE_BASE)) {
             LOGGER.info("validator={} exited with exitCode={} and will restart", setup.validatorIndex(), exitCode);
         } else {

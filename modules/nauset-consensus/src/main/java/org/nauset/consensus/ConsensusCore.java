@@ -238,7 +238,7 @@ public final class ConsensusCore {
         }
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());
         if (canCreateUnit()) {
-            deadlineMillis = Math.min(deadlineMillis, creator.createUnitIfDue());
+            deadlineMillis = Math.min(deadlineMillis, creator.createUnitIfDue(recovery::requestPermission));
         }
         if (synchronizer.shouldFetchUnits() && !ports.store().isFull()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
@@ -289,15 +289,15 @@ public final class ConsensusCore {
                 pendingUnits.getTotalBytes(),
                 fetcher.getRequestCount(),
                 verification.getVerifiedSignatureCount(),
-                orderer.getCoinDecisionCount());
+                orderer.getCoinDecisionCount(),
+                graph.getQuorumCompletionCounts());
     }
 
     /** Rounds wait for verification, and for checkpoints, which bounds the DAG when either stalls. */
     private boolean canCreateUnit() {
         // While deciding pauses for memory, the quorum round is about the height that it would have reached.
         long reachedHeight = chain.isAtMemoryLimit() ? graph.getQuorumRound() : chain.getDecidedHeight();
-        return recovery.canSign()
-                && !ports.store().isFull()
+return !ports.store().isFull()
                 && !verification.isBacklogged()
                 && !chain.isBacklogged()
                 && reachedHeight

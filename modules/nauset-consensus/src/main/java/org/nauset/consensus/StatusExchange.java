@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.creation.UnitCreator;
-import org.nauset.consensus.dag.PendingUnit;
 import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fetch.DeliveryTracker;
@@ -113,12 +112,7 @@ final class StatusExchange {
 
     /** A pending unit counts too, because a second copy would not admit it. */
     private long getReceivedRound(int peer) {
-        PendingUnit pending = pendingUnits.findNewestUnit(peer);
-        return Math.max(
-                graph.getNewestRound(peer),
-                pending != null && pending.getReference().creator() == peer
-                        ? pending.getReference().round()
-                        : 0);
+        return Math.max(graph.getNewestRound(peer), pendingUnits.getNewestDirectRound(peer));
     }
 
     private void sendStatus(int peer) {

@@ -1,5 +1,6 @@
 package org.nauset.cli.validator;
 
+import com.google.common.base.Throwables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogStore;
+import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.LocalDisk;
@@ -25,10 +27,31 @@ public final class OfflineStore {
     }
 
     static void markRecovering(Path dataDirectory, Genesis genesis, int validatorIndex) {
-        updateStore(dataDirectory, genesis, validatorIndex, SigningState::markRecovering);
+        try {
+            updateStore(dataDirectory, genesis, validatorIndex, SigningState::markRecovering);
+        } catch (CommandException | StorageException exception) {
+            // The store's own advice may be to restart the validator, which would start a backup without the mark.
+            throw new CommandException(
+                    dataDirectory + " is not marked: " + Throwables.getRootCause(exception)
+                            + ". Do not start the validator on it; repeat this command, or start without a data directory",
+                    exception);
+        }
     }
 
-    private static void updateStore(
+    static void removeMark(Path dataDirectory, Genesis genesis, int validatorIndex) {
+        if (!Files.isDirectory(dataDirectory)) {
+            throw new CommandException(dataDirectory + ": the data directory does not exist");
+        }
+        updateStore(dataDirectory, genesis, validatorIndex, store -> {
+            if (!SigningState.removeMark(store)) {
+                throw new CommandException(
+                        dataDirectory
+                                + " must recover from its peers: it has no signing record, or a peer has shown an own unit that it lacks");
+            }
+        });
+    }
+
+    public static void updateStore(
             Path dataDirectory, Genesis genesis, int validatorIndex, Consumer<ValidatorStore> update) {
         // Closing the store writes and fsyncs on this thread, so no background task needs to run.
         StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {

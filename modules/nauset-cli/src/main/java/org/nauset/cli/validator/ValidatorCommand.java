@@ -23,6 +23,16 @@ public final class ValidatorCommand {
     }
 
     @Command(
+            name = "unmark-recovering",
+            description =
+                    "Removes the mark from an original data directory. On a restored copy, this can cause a fork.")
+    void removeMark(@Mixin ConfigOption configOption) {
+        ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
+        OfflineStore.removeMark(config.storage().dataDirectory(), config.genesis(), config.validatorIndex());
+        System.err.println(config.storage().dataDirectory() + " is not marked as recovering.");
+    }
+
+    @Command(
             name = "mark-recovering",
             description = "Marks a data directory that was restored from a backup, so that the validator asks its peers"
                     + " what it may sign.")

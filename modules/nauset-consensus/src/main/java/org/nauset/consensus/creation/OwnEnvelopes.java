@@ -29,9 +29,10 @@ public final class OwnEnvelopes {
      * Returns the envelopes of the next unit. Omitted ones wait until too few units are open for a block to omit them again.
      * Otherwise, while own units arrive in bursts, newer envelopes could use the whole {@link BatchLimit} of every block.
      */
-    List<Envelope> takeEnvelopes(long round, List<UnitReference> strongParents, List<UnitReference> weakParents) {
+    List<Envelope> takeEnvelopes(
+            long round, List<UnitReference> strongParents, List<UnitReference> weakParents, boolean isHolding) {
         ancestors.addParents(round, strongParents, weakParents);
-        if (omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT) {
+        if (isHolding || (omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT)) {
             return List.of();
         }
         List<Envelope> envelopes = queue.takeEnvelopes(ancestors);

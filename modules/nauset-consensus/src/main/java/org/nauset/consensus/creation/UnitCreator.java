@@ -2,6 +2,7 @@ package org.nauset.consensus.creation;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
@@ -41,6 +42,7 @@ public final class UnitCreator {
     private final ParentSelector parentSelector;
     private final SigningState signing;
     private final OwnEnvelopes ownEnvelopes;
+    private final UnitClock unitClock;
     private final Listener listener;
     private long createdMillis;
     private long broadcastMillis;
@@ -61,12 +63,13 @@ public final class UnitCreator {
         this.signing = signing;
         this.ownEnvelopes = ownEnvelopes;
         this.listener = listener;
+        unitClock = new UnitClock(context, graph);
         createdMillis = context.getNowMillis() - context.settings().idleRoundIntervalMillis();
         broadcastMillis = createdMillis;
     }
 
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
-    public long createUnitIfDue() {
+    public long createUnitIfDue(BooleanSupplier signingPermission) {
         long quorumRound = graph.getQuorumRound();
         boolean isBehindCheckpoint = graph.getCertifiedHeight() > 0 && quorumRound <= graph.getCertifiedHeight();
         if (isSyncing || quorumRound < signing.getLastRound() || isBehindCheckpoint) {
@@ -77,6 +80,9 @@ public final class UnitCreator {
                 createdMillis + (isIdle() ? settings.idleRoundIntervalMillis() : settings.roundIntervalMillis());
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
+        }
+        if (!signingPermission.getAsBoolean()) {
+            return Long.MAX_VALUE;
         }
         long parentRound = parentSelector.selectParentRound(signing.getLastRound());
         List<UnitReference> strongParents = parentSelector.selectStrongParents(parentRound);
@@ -118,16 +124,22 @@ public final class UnitCreator {
         List<Digest> strongParentDigests =
                 strongParents.stream().map(UnitReference::digest).toList();
         List<UnitReference> weakParents = parentSelector.takeWeakParents(round, strongParentCreators);
-        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents);
+        long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
+        long timestampMillis = unitClock.clampTimestamp(clockMillis);
+        unitClock.addParents(strongParents);
+        unitClock.addParents(weakParents);
+        List<Envelope> envelopes =
+                ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, unitClock.decideHolding(clockMillis));
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
         }
-        Bytes payload = content.encodePayload();
+        Bytes payload =
+                timestampMillis < clockMillis ? content.encodePayloadWithClock(clockMillis) : content.encodePayload();
         UnitHeader header = new UnitHeader(
                 context.getOwnIndex(),
                 round,
-                Math.max(0, context.ports().clock().getWallMillis()),
+                timestampMillis,
                 strongParentCreators,
                 UnitHeader.computeControlHash(strongParentDigests),
                 weakParents,

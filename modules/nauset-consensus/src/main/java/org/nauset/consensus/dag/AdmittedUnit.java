@@ -5,6 +5,7 @@ import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitHeader;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /** A unit in the DAG. Its payload is in the log, and in memory while {@link UnitGraph} caches it. */
@@ -13,6 +14,7 @@ public final class AdmittedUnit {
     private final List<Digest> strongParentDigests;
     private final long location;
     private final Arrival arrival;
+    private final long clockMillis;
     private final int payloadBytes;
     private final int envelopeCount;
     private final int instructionCount;
@@ -23,6 +25,7 @@ public final class AdmittedUnit {
         this.strongParentDigests = strongParentDigests;
         this.location = location;
         this.arrival = arrival;
+        clockMillis = UnitPayload.readClockMillis(unit.unit());
         payloadBytes = unit.unit().payload().getLength();
         envelopeCount = unit.envelopes().size();
         instructionCount = unit.envelopes().stream()
@@ -53,6 +56,11 @@ public final class AdmittedUnit {
 
     public Arrival getArrival() {
         return arrival;
+    }
+
+    /** The creator's unclamped wall clock. */
+    public long getClockMillis() {
+        return clockMillis;
     }
 
     public int getPayloadBytes() {

@@ -62,6 +62,14 @@ public final class PendingUnits {
         return units.getCreatorCount(round) > faultBound;
     }
 
+    /** The round of the newest pending unit from creator if it is creator's own, or 0. */
+    public long getNewestDirectRound(int creator) {
+        PendingUnit newest = findNewestUnit(creator);
+        return newest != null && newest.getReference().creator() == creator
+                ? newest.getReference().round()
+                : 0;
+    }
+
     public boolean isEmpty() {
         return units.getSize() == 0;
     }

@@ -1,5 +1,7 @@
 package org.nauset.consensus.dag;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ public final class UnitGraph {
     private final long[] newestRounds;
     private final Map<AdmittedUnit, VerifiedUnit> cachedUnits = new LinkedHashMap<>();
     private final Set<AdmittedUnit> unorderedUnitsWithPayload = new HashSet<>();
+    private List<Long> quorumCompletionCounts;
     private long cachedBytes;
     private long certifiedHeight;
     private long quorumRound;
@@ -45,6 +48,7 @@ public final class UnitGraph {
         this.maxCachedBytes = maxCachedBytes;
         units = new SlotTable<>(genesis.getValidatorCount());
         newestRounds = new long[genesis.getValidatorCount()];
+        quorumCompletionCounts = Collections.nCopies(genesis.getValidatorCount(), 0L);
     }
 
     AdmittedUnit addUnit(VerifiedUnit verifiedUnit, List<Digest> strongParentDigests, long location, Arrival arrival) {
@@ -53,8 +57,11 @@ public final class UnitGraph {
         units.addValue(reference.round(), reference.creator(), unit);
         newestRounds[reference.creator()] = Math.max(newestRounds[reference.creator()], reference.round());
         highestRound = Math.max(highestRound, reference.round());
-        if (units.getCreatorCount(reference.round()) >= genesis.getQuorumSize()) {
-            quorumRound = Math.max(quorumRound, reference.round());
+        if (reference.round() > quorumRound && units.getCreatorCount(reference.round()) >= genesis.getQuorumSize()) {
+            quorumRound = reference.round();
+            List<Long> counts = new ArrayList<>(quorumCompletionCounts);
+            counts.set(reference.creator(), counts.get(reference.creator()) + 1);
+            quorumCompletionCounts = List.copyOf(counts);
         }
         if (history.isOrdered(reference)) {
             // Only a certified block orders a unit before its admission.
@@ -146,6 +153,11 @@ public final class UnitGraph {
     /** The highest round with a quorum of admitted creators; the implicit round 0 has one. */
     public long getQuorumRound() {
         return quorumRound;
+    }
+
+    /** By creator, the rounds in which its unit completed the quorum. Immutable. */
+    public List<Long> getQuorumCompletionCounts() {
+        return quorumCompletionCounts;
     }
 
     public long getHighestRound() {

@@ -11,7 +11,8 @@ import org.nauset.consensus.dag.UnitGraph;
  *
  * <ul>
  *   <li>The delay that more than f creators' parents have had. Only admitted children count, so f liars cannot raise it.
- *   <li>Half of a recent stall, whose envelopes arrive in the next rounds. Liars can thereby at most double a stall.
+ *   <li>The rest of a drain period. It follows a stall and lasts as long, which a link of twice the load needs for the
+ *       stall's envelopes. Waiting within it is no stall, so liars can at most double one.
  * </ul>
  */
 final class QueueingDelay {
@@ -22,8 +23,6 @@ final class QueueingDelay {
 
     /** The part of a round above this duration is a stall. */
     private static final long MAX_NORMAL_ROUND_MILLIS = 200;
-    /** The units of up to two rounds predate a stall, and the third carries its envelopes. */
-    private static final int STALL_LIFETIME_ROUNDS = 3;
 
     private static final long MAX_DELAY_MILLIS = 3000;
     private static final int SAMPLE_LIFETIME_ROUNDS = 8;
@@ -34,17 +33,20 @@ final class QueueingDelay {
     private final long[] delaysMillis;
 
     private final long[] sampleRounds;
-    private final long[] stallsMillis = new long[STALL_LIFETIME_ROUNDS];
+
     private long measuredMillis;
-    private long delayMillis;
+
     private long quorumRound;
-    private long quorumMillis = Long.MAX_VALUE;
+    private long quorumMillis;
+    private long drainedMillis;
 
     QueueingDelay(CoreContext context, UnitGraph graph) {
         this.context = context;
         this.graph = graph;
         delaysMillis = new long[context.getValidatorCount()];
         sampleRounds = new long[context.getValidatorCount()];
+        quorumMillis = context.getNowMillis();
+        drainedMillis = quorumMillis;
     }
 
     void recordAdmittedUnit(AdmittedUnit child) {
@@ -61,7 +63,7 @@ final class QueueingDelay {
                 sampleRounds[creator] = graph.getQuorumRound();
             }
         });
-        updateEstimates();
+        updateMeasurement();
     }
 
     /** 0 unless this validator's link or consensus thread has a queue. */
@@ -69,30 +71,29 @@ final class QueueingDelay {
         return measuredMillis;
     }
 
-    long getDelayMillis() {
-        return delayMillis;
+    /** The delay of a message that is awaited from startMillis on. */
+    long getDelayMillis(long startMillis) {
+        return Math.max(Math.min(MAX_DELAY_MILLIS, LARGEST_UNIT_FACTOR * measuredMillis), drainedMillis - startMillis);
     }
 
-    private void updateEstimates() {
+    private void updateMeasurement() {
         long[] samples = new long[delaysMillis.length];
         Arrays.setAll(samples, this::getSampleMillis);
         Arrays.sort(samples);
         int faultBound = context.cluster().getGenesis().getFaultBound();
         measuredMillis = samples[samples.length - 1 - faultBound];
-        delayMillis = Math.min(
-                MAX_DELAY_MILLIS,
-                Math.max(
-                        LARGEST_UNIT_FACTOR * measuredMillis,
-                        Arrays.stream(stallsMillis).max().orElseThrow() / 2));
     }
 
     private void recordQuorumRound() {
         if (graph.getQuorumRound() > quorumRound) {
             quorumRound = graph.getQuorumRound();
-            stallsMillis[Math.floorMod(quorumRound, STALL_LIFETIME_ROUNDS)] =
-                    Math.max(context.getNowMillis() - MAX_NORMAL_ROUND_MILLIS, quorumMillis) - quorumMillis;
-            quorumMillis = context.getNowMillis();
-            updateEstimates();
+            long nowMillis = context.getNowMillis();
+            long stallMillis = nowMillis - Math.max(quorumMillis, drainedMillis) - MAX_NORMAL_ROUND_MILLIS;
+            if (stallMillis > 0) {
+                drainedMillis = nowMillis + Math.min(MAX_DELAY_MILLIS, stallMillis);
+            }
+            quorumMillis = nowMillis;
+            updateMeasurement();
         }
     }
 

@@ -145,7 +145,7 @@ public final class UnitFetcher {
                 // Asking only for the oldest unit's parents would gain one round per round trip, which is too slow.
                 if (!requestAncestors(peer, oldest, nowMillis)
                         && !newest.equals(oldest)
-                        && nowMillis >= newest.getReceivedMillis() + getFetchDelayMillis(newest.findAwaitedSlot())) {
+                        && nowMillis >= getFetchMillis(newest, newest.findAwaitedSlot())) {
                     requestAncestors(peer, newest, nowMillis);
                 }
             }
@@ -169,7 +169,7 @@ public final class UnitFetcher {
             if (oldest != null
                     && source.request == null
                     && !source.isRetryDelayed(nowMillis, RETRY_DELAY_MILLIS)
-                    && nowMillis >= oldest.getReceivedMillis() + getFetchDelayMillis(oldest.findAwaitedSlot())) {
+                    && nowMillis >= getFetchMillis(oldest, oldest.findAwaitedSlot())) {
                 peersByArrival.put((oldest.getReceivedMillis() - nowMillis) * sources.size() + peer, peer);
             }
         }
@@ -188,8 +188,12 @@ public final class UnitFetcher {
         }
     }
 
-    private long getFetchDelayMillis(@Nullable Slot slot) {
-        return slot == null || isInFlight(slot) ? Math.max(FETCH_DELAY_MILLIS, queueingDelay.getDelayMillis()) : 0;
+    /** Returns when to request the ancestor of unit in slot. */
+    private long getFetchMillis(PendingUnit unit, @Nullable Slot slot) {
+        long receivedMillis = unit.getReceivedMillis();
+        return slot == null || isInFlight(slot)
+                ? receivedMillis + Math.max(FETCH_DELAY_MILLIS, queueingDelay.getDelayMillis(receivedMillis))
+                : receivedMillis;
     }
 
     /** False for a parent that nobody sends, and for a parent list, which a unit awaits as a slot of round 0. */
@@ -199,7 +203,9 @@ public final class UnitFetcher {
                 && creator != ownIndex
                 && !isForker.test(creator)
                 && (relays.isRelayed(creator)
-                        || (!withholding.isWithheld(slot) && ports.network().getSendCapacityBytes(creator) > 0));
+                        || (!withholding.isWithheld(slot)
+                                && slot.round() > pendingUnits.getNewestDirectRound(creator)
+                                && ports.network().getSendCapacityBytes(creator) > 0));
     }
 
     /** Returns false if other requests already cover the unit's missing parents. */
@@ -211,8 +217,7 @@ public final class UnitFetcher {
             missing = resolver.findMissingParents(anchor);
         }
         List<Slot> slots = missing.absentSlots().stream()
-                .filter(slot -> !isCurrent(claims.get(slot), nowMillis)
-                        && nowMillis >= unit.getReceivedMillis() + getFetchDelayMillis(slot))
+                .filter(slot -> !isCurrent(claims.get(slot), nowMillis) && nowMillis >= getFetchMillis(unit, slot))
                 .toList();
         Source source = sources.get(peer);
         boolean isDeep = anchor.getReference().round() > graph.getQuorumRound() + DEEP_REQUEST_ROUNDS;
@@ -246,7 +251,8 @@ public final class UnitFetcher {
     }
 
     private boolean isCurrent(@Nullable OpenRequest request, long nowMillis) {
-        return request != null && nowMillis < request.sentMillis() + CLAIM_MILLIS + queueingDelay.getDelayMillis();
+        return request != null
+                && nowMillis < request.sentMillis() + CLAIM_MILLIS + queueingDelay.getDelayMillis(request.sentMillis());
     }
 
     private List<FetchRequest.Holding> listHoldings(long nowMillis) {

@@ -85,12 +85,14 @@ public final class ForkRegistry {
         int forker = proof.getForker();
         proofs.put(forker, proof);
         forkers.set(forker);
-        LOGGER.warn(
-                "muted validator={}: it signed two units for round={}",
-                forker,
-                proof.first().getHeader().round());
-        if (forker != ownIndex) {
-            ports.network().mutePeer(forker);
+        long round = proof.first().getHeader().round();
+        if (forker == ownIndex) {
+            LOGGER.error(
+                    "this validator is muted by its peers: its keys signed two units for round={}. Stop every process with these keys, and keep their data and logs",
+                    round);
+        } else {
+            LOGGER.warn("muted validator={}: it signed two units for round={}", forker, round);
+            ports.network().mutePeer(forker, new ForkProofMessage(proof));
         }
     }
 }

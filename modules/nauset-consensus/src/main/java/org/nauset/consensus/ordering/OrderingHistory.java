@@ -68,7 +68,12 @@ public final class OrderingHistory {
 
     /** Of each validator's highest ordered timestamp, the (n / 2 + 1)-th highest: f liars cannot move it past honest clocks. */
     public long computeTimestampMillis() {
-        long[] sorted = timestampsMillis.clone();
+        return selectMajorityMillis(timestampsMillis);
+    }
+
+    /** The latest time that a majority of the validators' values has reached. */
+    public static long selectMajorityMillis(long[] millisByValidator) {
+        long[] sorted = millisByValidator.clone();
         Arrays.sort(sorted);
         return sorted[sorted.length - 1 - sorted.length / 2];
     }

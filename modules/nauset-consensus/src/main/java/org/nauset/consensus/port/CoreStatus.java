@@ -13,6 +13,7 @@ import java.util.List;
  * @param retainedUnitCount the admitted units in memory
  * @param verifiedSignatureCount the envelope signatures that this validator has checked for other validators' units
  * @param coinDecisionCount the candidates decided with the coin
+ * @param quorumCompletionCounts by creator, the rounds in which its unit completed the quorum here
  */
 public record CoreStatus(
         Phase phase,
@@ -30,7 +31,8 @@ public record CoreStatus(
         long pendingBytes,
         long fetchRequestCount,
         long verifiedSignatureCount,
-        long coinDecisionCount) {
+        long coinDecisionCount,
+        List<Long> quorumCompletionCounts) {
 
     /** Only an ACTIVE validator accepts submissions. */
     public enum Phase {

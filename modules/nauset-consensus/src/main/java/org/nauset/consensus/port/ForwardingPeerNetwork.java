@@ -1,5 +1,6 @@
 package org.nauset.consensus.port;
 
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.protocol.encoding.Bytes;
@@ -38,7 +39,7 @@ public abstract class ForwardingPeerNetwork implements PeerNetwork {
     }
 
     @Override
-    public void mutePeer(int peerIndex) {
-        network.mutePeer(peerIndex);
+    public void mutePeer(int peerIndex, ForkProofMessage proof) {
+        network.mutePeer(peerIndex, proof);
     }
 }

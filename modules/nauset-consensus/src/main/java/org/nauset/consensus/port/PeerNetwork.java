@@ -1,5 +1,6 @@
 package org.nauset.consensus.port;
 
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.protocol.encoding.Bytes;
@@ -37,6 +38,6 @@ public interface PeerNetwork {
     /** The bytes ever received on the bulk lane from peerIndex, including those of an incomplete frame. */
     long getReceivedBulkBytes(int peerIndex);
 
-    /** Closes the links to a proven forker and refuses them from now on. */
-    void mutePeer(int peerIndex);
+    /** Closes the links to a proven forker. Each of its later connections is sent the proof and closed unread. */
+    void mutePeer(int peerIndex, ForkProofMessage proof);
 }

@@ -23,10 +23,31 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An intact validator needs q - 1 replies. A recovering one needs q. If it signed round k, then q - 1 others signed
  * round k - 1, and one of them is an honest replier; so it has signed nothing above the highest reply plus one.
+ *
+ * <p>Two more rules keep a second instance with the same keys from signing beside the first. They make a fork unlikely, not
+ * impossible (journal/second-instance.md). A recovering validator repeats its pass until no own unit has appeared since the
+ * previous one, and a validator that has not signed for a while asks again first.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
     private static final long REQUEST_INTERVAL_MILLIS = 500;
+
+    /** Longer than a running instance needs to regain the connections that this one has taken from it, and to sign. */
+    private static final long MIN_PASS_INTERVAL_MILLIS = 5000;
+    /** The interval is random, so that one of two recovering instances finishes first. */
+    private static final long MAX_PASS_INTERVAL_MILLIS = 8000;
+    /** Well below MIN_PASS_INTERVAL_MILLIS, after which another instance may have taken over. */
+    private static final long MAX_SIGNING_PAUSE_MILLIS = 2000;
+
+    private static final long WARNING_INTERVAL_MILLIS = 30_000;
+
+    private enum State {
+        /** A pass runs or is scheduled, after a start or after an unknown own unit. */
+        COLLECTING,
+        /** A pass runs because the validator has not signed recently. */
+        CONFIRMING,
+        PERMITTED
+    }
 
     private final CoreContext context;
     private final SigningState signing;
@@ -38,15 +59,21 @@ public final class RecoveryProtocol {
     private final Map<Integer, UnitReference> replies = new TreeMap<>();
 
     private long nonce;
-    private long nextRequestMillis = Long.MIN_VALUE;
-    private boolean isWaiting = true;
+    private State state = State.COLLECTING;
+    private long passStartMillis;
+    private long nextRequestMillis;
+    private long nextWarningMillis;
+    /** When the latest pass ended or the latest unit was permitted. */
+    private long permittedMillis;
+    /** The fence that the previous pass of this recovery found, or -1. */
+    private long previousFence = -1;
 
     public RecoveryProtocol(CoreContext context, SigningState signing, UnitGraph graph) {
         this.context = context;
         this.signing = signing;
         this.graph = graph;
         random = context.createRandom("recovery");
-        nonce = random.nextLong();
+        startPass(State.COLLECTING, 0);
         SignedHeader lastHeader = signing.getLastHeader();
         if (lastHeader != null) {
             newestHeaders.put(context.getOwnIndex(), lastHeader);
@@ -85,13 +112,13 @@ public final class RecoveryProtocol {
         }
         SignedHeader header = reply.senderHeader();
         UnitReference newest = header == null ? new UnitReference(peer, 0, Digest.ZERO) : header.getReference();
-        if (isWaiting && reply.nonce() == nonce && newest.creator() == peer) {
+        if (state != State.PERMITTED && reply.nonce() == nonce && newest.creator() == peer) {
             replies.putIfAbsent(peer, newest);
         }
     }
 
     public void handlePeerConnected(int peer) {
-        if (isWaiting && !replies.containsKey(peer)) {
+        if (state != State.PERMITTED && context.getNowMillis() >= passStartMillis && !replies.containsKey(peer)) {
             context.ports().network().send(peer, new RecoveryRequest(nonce));
         }
     }
@@ -99,33 +126,27 @@ public final class RecoveryProtocol {
     /** Returns when to call it again. */
     public long runStep() {
         checkOwnRound(graph.getNewestRound(context.getOwnIndex()));
-        if (!isWaiting) {
+        if (state != State.PERMITTED) {
+            evaluateReplies();
+        }
+        if (state == State.PERMITTED) {
             return Long.MAX_VALUE;
         }
-        boolean isRecovering = signing.getMode() == SigningState.Mode.RECOVERING;
-        List<UnitReference> counted =
-                replies.values().stream().filter(this::isConfirmed).toList();
-        if (counted.size() >= context.cluster().getGenesis().getQuorumSize() - (isRecovering ? 0 : 1)) {
-            isWaiting = false;
-            if (isRecovering) {
-                long highestRound =
-                        counted.stream().mapToLong(UnitReference::round).max().orElseThrow();
-                signing.setFence(Math.max(highestRound + 1, graph.getNewestRound(context.getOwnIndex())));
-            }
-            return Long.MAX_VALUE;
-        }
-        if (context.getNowMillis() >= nextRequestMillis) {
-            nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
-            IntStream.range(0, context.getValidatorCount())
-                    .filter(peer -> peer != context.getOwnIndex())
-                    .forEach(this::handlePeerConnected);
-        }
+        sendRequestsIfDue();
         return nextRequestMillis;
     }
 
-    /** True if units above {@link SigningState#getLastRound} may be signed. */
-    public boolean canSign() {
-        return !isWaiting;
+    /**
+     * Call just before signing a unit above {@link SigningState#getLastRound}. After false, a peer's reply causes the step in
+     * which to call it again.
+     */
+    public boolean requestPermission() {
+        if (state == State.PERMITTED && context.getNowMillis() > permittedMillis + MAX_SIGNING_PAUSE_MILLIS) {
+            startPass(State.CONFIRMING, 0);
+            sendRequestsIfDue();
+        }
+        permittedMillis = context.getNowMillis();
+        return state == State.PERMITTED;
     }
 
     /** STARTING, RECOVERING or ACTIVE. */
@@ -133,7 +154,73 @@ public final class RecoveryProtocol {
         if (signing.getMode() != SigningState.Mode.SIGNING) {
             return CoreStatus.Phase.RECOVERING;
         }
-        return isWaiting ? CoreStatus.Phase.STARTING : CoreStatus.Phase.ACTIVE;
+        return state == State.COLLECTING ? CoreStatus.Phase.STARTING : CoreStatus.Phase.ACTIVE;
+    }
+
+    private void startPass(State newState, long delayMillis) {
+        state = newState;
+        nonce = random.nextLong();
+        replies.clear();
+        passStartMillis = context.getNowMillis() + delayMillis;
+        nextRequestMillis = passStartMillis;
+        nextWarningMillis = passStartMillis + WARNING_INTERVAL_MILLIS;
+    }
+
+    private void sendRequestsIfDue() {
+        if (context.getNowMillis() >= nextRequestMillis) {
+            nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
+            IntStream.range(0, context.getValidatorCount())
+                    .filter(peer -> peer != context.getOwnIndex())
+                    .forEach(this::handlePeerConnected);
+        }
+    }
+
+    private void evaluateReplies() {
+        // A confirmation uses only the own units that the replies show, so it need not wait for the repliers' units.
+        List<UnitReference> counted = replies.values().stream()
+                .filter(newest -> state == State.CONFIRMING || isConfirmed(newest))
+                .toList();
+        int requiredCount = context.cluster().getGenesis().getQuorumSize() - (signing.isRecovering() ? 0 : 1);
+        if (counted.size() < requiredCount) {
+            warnIfMarkBlocks(counted.size(), requiredCount);
+            return;
+        }
+        state = State.PERMITTED;
+        permittedMillis = context.getNowMillis();
+        if (signing.isRecovering()) {
+            finishRecoveryPass(
+                    counted.stream().mapToLong(UnitReference::round).max().orElseThrow());
+        }
+    }
+
+    private void finishRecoveryPass(long highestRound) {
+        SignedHeader ownHeader = newestHeaders.get(context.getOwnIndex());
+        long ownRound = Math.max(
+                graph.getNewestRound(context.getOwnIndex()),
+                ownHeader == null ? 0 : ownHeader.getHeader().round());
+        long fence = Math.max(highestRound + 1, ownRound);
+        if (ownRound <= previousFence) {
+            previousFence = -1;
+            signing.setFence(fence);
+            return;
+        }
+        if (previousFence >= 0) {
+            LOGGER.warn(
+                    "another process with this validator's keys has signed round={}; this one signs nothing until it has stopped",
+                    ownRound);
+        }
+        previousFence = fence;
+        startPass(State.COLLECTING, random.nextLong(MIN_PASS_INTERVAL_MILLIS, MAX_PASS_INTERVAL_MILLIS));
+    }
+
+    private void warnIfMarkBlocks(int replyCount, int requiredCount) {
+        if (signing.getMode() == SigningState.Mode.MARKED && context.getNowMillis() >= nextWarningMillis) {
+            nextWarningMillis = context.getNowMillis() + WARNING_INTERVAL_MILLIS;
+            LOGGER.warn(
+                    "recovery has replyCount={} of requiredCount={}, and recovering peers do not reply. If this data directory is the original and not a restored copy, stop the validator and run `nauset validator unmark-recovering`",
+                    replyCount,
+                    requiredCount);
+        }
     }
 
     /** A later unit of the same creator also confirms the round; the named unit may be one that no unit links. */
@@ -142,16 +229,12 @@ public final class RecoveryProtocol {
     }
 
     private void checkOwnRound(long round) {
-        if (round > signing.getLastRound() && signing.getMode() != SigningState.Mode.RECOVERING) {
+        if (signing.isAboveRecord(round)) {
             LOGGER.warn(
-                    "the data directory is stale: this validator signed round={} but its log ends at round={}",
-                    round,
-                    signing.getLastRound());
+                    "this validator's keys signed round={}, which its log lacks: the data directory is stale, or another process uses the keys",
+                    round);
             signing.startRecovering();
-            isWaiting = true;
-            nonce = random.nextLong();
-            replies.clear();
-            nextRequestMillis = Long.MIN_VALUE;
+            startPass(State.COLLECTING, 0);
         }
     }
 }

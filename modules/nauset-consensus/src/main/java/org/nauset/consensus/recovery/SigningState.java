@@ -14,9 +14,10 @@ import org.slf4j.LoggerFactory;
  * The durable record of what this validator may sign.
  *
  * <pre>
- * any state -> RECOVERING  the record is missing, an operator set the mark, or a peer showed an unknown own unit
- * RECOVERING -> FENCED     q peers have replied
- * FENCED -> SIGNING        the first unit above the fence is signed
+ * SIGNING -> MARKED, and back  an operator sets or removes the mark
+ * any state -> RECOVERING      the record is missing, or a peer showed an unknown own unit
+ * MARKED, RECOVERING -> FENCED recovery has found the highest round that this validator can have signed
+ * FENCED -> SIGNING            the first unit above the fence is signed
  * </pre>
  */
 public final class SigningState {
@@ -28,7 +29,9 @@ public final class SigningState {
     enum Mode {
         SIGNING,
         RECOVERING,
-        FENCED
+        FENCED,
+        /** Recovers like RECOVERING, but keeps the record, which no peer has yet shown to be stale. */
+        MARKED
     }
 
     /** @param round the last round signed, or the fence */
@@ -41,6 +44,10 @@ public final class SigningState {
                     Mode.values()[code], reader.readCounter("round"), reader.readOptional(SignedHeader::read));
         }
 
+        Content withMode(Mode newMode) {
+            return new Content(newMode, round, header);
+        }
+
         void saveRecord(ValidatorStore store) {
             ByteWriter writer = new ByteWriter()
                     .writeUnsignedByte(mode.ordinal())
@@ -50,7 +57,7 @@ public final class SigningState {
         }
     }
 
-    private static final Content RECOVERING_MARK = new Content(Mode.RECOVERING, 0, null);
+    private static final Content LOST_RECORD = new Content(Mode.RECOVERING, 0, null);
 
     private final ValidatorStore store;
     private Content content;
@@ -58,7 +65,7 @@ public final class SigningState {
     public SigningState(ValidatorStore store) {
         this.store = store;
         Bytes encoded = store.getSafetyRecords().get(RECORD_KEY);
-        content = encoded == null ? RECOVERING_MARK : ByteReader.decode(encoded, Content::read);
+        content = encoded == null ? LOST_RECORD : ByteReader.decode(encoded, Content::read);
     }
 
     /** Writes the first record of a validator that has never signed, so that it is not mistaken for a wiped one. */
@@ -68,12 +75,23 @@ public final class SigningState {
 
     /** Marks a disk restored from a backup. */
     public static void markRecovering(ValidatorStore store) {
-        RECOVERING_MARK.saveRecord(store);
+        SigningState state = new SigningState(store);
+        boolean hasRecord = state.getMode() == Mode.SIGNING || state.getMode() == Mode.MARKED;
+        (hasRecord ? state.content.withMode(Mode.MARKED) : LOST_RECORD).saveRecord(store);
+    }
+
+    /** Declares a marked disk to be the original. Returns false, with no change, if it is known to have lost data. */
+    public static boolean removeMark(ValidatorStore store) {
+        SigningState state = new SigningState(store);
+        if (state.getMode() == Mode.MARKED) {
+            state.content.withMode(Mode.SIGNING).saveRecord(store);
+        }
+        return state.getMode() != Mode.RECOVERING;
     }
 
     /** No unit at or below this round may be signed. */
     public long getLastRound() {
-        return content.round();
+        return isRecovering() ? 0 : content.round();
     }
 
     /** Call after the unit is appended: a record without its unit would lose the round, and with it a quorum. */
@@ -83,9 +101,21 @@ public final class SigningState {
 
     /** Takes an own unit from the log, where a crash may have cut off its record. */
     public void replayOwnUnit(SignedHeader header) {
-        if (content.mode() != Mode.RECOVERING && header.getHeader().round() > content.round()) {
-            recordSignedUnit(header);
+        if (isAboveRecord(header.getHeader().round())) {
+            setContent(new Content(
+                    getMode() == Mode.MARKED ? Mode.MARKED : Mode.SIGNING,
+                    header.getHeader().round(),
+                    header));
         }
+    }
+
+    boolean isRecovering() {
+        return getMode() == Mode.RECOVERING || getMode() == Mode.MARKED;
+    }
+
+    /** True if there is a record, and it does not cover an own unit of round. */
+    boolean isAboveRecord(long round) {
+        return getMode() != Mode.RECOVERING && round > content.round();
     }
 
     Mode getMode() {
@@ -98,7 +128,7 @@ public final class SigningState {
     }
 
     void startRecovering() {
-        setContent(RECOVERING_MARK);
+        setContent(LOST_RECORD);
     }
 
     void setFence(long round) {

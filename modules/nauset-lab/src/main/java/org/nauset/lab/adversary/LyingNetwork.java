@@ -51,7 +51,7 @@ final class LyingNetwork extends ForwardingPeerNetwork {
     }
 
     @Override
-    public void mutePeer(int peerIndex) {}
+    public void mutePeer(int peerIndex, ForkProofMessage proof) {}
 
     private MessageSender createSender(MessageSender last) {
         MessageSender sender = (peer, message) -> {

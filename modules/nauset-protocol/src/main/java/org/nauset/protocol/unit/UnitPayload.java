@@ -12,8 +12,12 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
-/** The encoding of a unit's payload: each envelope preceded by its 4-byte length. */
+/** The encoding of a unit's payload: frames, each preceded by its 4-byte length. A frame is an envelope, except that the first
+ * may hold the creator's clock. That frame is too short for an envelope, so every release skips it in blocks.
+ */
 public final class UnitPayload {
+    private static final int CLOCK_FRAME_BYTES = Integer.BYTES + Long.BYTES;
+
     private UnitPayload() {}
 
     public static Bytes encode(List<Envelope> envelopes) {
@@ -26,6 +30,28 @@ public final class UnitPayload {
     /** How much of maxUnitBytes envelope uses. */
     public static int getFramedBytes(Envelope envelope) {
         return Integer.BYTES + envelope.getEncoded().getLength();
+    }
+
+    /** The creator's wall clock when it signed unit: the clock frame if there is one, and otherwise the timestamp. */
+    public static long readClockMillis(Unit unit) {
+        ByteReader reader = new ByteReader(unit.payload());
+        return reader.getRemainingBytes() >= CLOCK_FRAME_BYTES && reader.readInt() == Long.BYTES
+                ? reader.readLong()
+                : unit.getHeader().timestampMillis();
+    }
+
+    /** The clock frame counts towards both limits of a unit. */
+    public static boolean hasSpaceForClock(int envelopeCount, int payloadBytes, ProtocolParameters parameters) {
+        return envelopeCount < parameters.maxUnitEnvelopes()
+                && payloadBytes + CLOCK_FRAME_BYTES <= parameters.maxUnitBytes();
+    }
+
+    static Bytes prependClock(long clockMillis, Bytes payload) {
+        return new ByteWriter(CLOCK_FRAME_BYTES + payload.getLength())
+                .writeInt(Long.BYTES)
+                .writeLong(clockMillis)
+                .writeFixedBytes(payload)
+                .toBytes();
     }
 
     public static Digest computeDigest(Bytes payload) {

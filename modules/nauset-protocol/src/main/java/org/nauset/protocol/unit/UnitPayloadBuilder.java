@@ -69,6 +69,13 @@ public final class UnitPayloadBuilder {
                 runs.stream().map(run -> Envelope.mergeEnvelopes(run.parts)).toList());
     }
 
+    /** Adds a clock frame, unless the envelopes leave no space for it. */
+    public Bytes encodePayloadWithClock(long clockMillis) {
+        return UnitPayload.hasSpaceForClock(runs.size(), unitBytes, parameters)
+                ? UnitPayload.prependClock(clockMillis, encodePayload())
+                : encodePayload();
+    }
+
     /** For each added envelope, the index of the payload's envelope that holds it. */
     public List<Integer> getEnvelopeIndexes() {
         return runIndexes;

@@ -37,6 +37,17 @@ public final class ConsensusMetrics {
         IntStream.range(0, genesis.getValidatorCount())
                 .filter(index -> index != ownIndex)
                 .forEach(consensusMetrics::registerPeer);
+        consensusMetrics.addGauge(
+                "muted",
+                "1 if this validator's keys have forked, so that its peers ignore it.",
+                current -> current.mutedValidators().contains(ownIndex) ? 1 : 0);
+        IntStream.range(0, genesis.getValidatorCount())
+                .forEach(index -> metrics.addCounter(
+                        "quorum_completions",
+                        "Rounds in which this creator's unit was the last that the quorum needed.",
+                        () -> status.get().quorumCompletionCounts().get(index),
+                        "peer",
+                        Integer.toString(index)));
     }
 
     private void registerProgress() {

@@ -201,6 +201,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         PeerLink link =
                 dialingLink != null ? dialingLink : context.links().findLink(getAuthenticatedIndex(), hello.lane());
         if (link == null || link.lane != hello.lane() || !link.adoptConnection(this)) {
+            Bytes refusalFrame = link == null ? null : link.refusalFrame;
+            if (refusalFrame != null && dialingLink == null) {
+                writeHello(hello.lane());
+                getChannel().writeAndFlush(FrameWriter.encodeFrame(refusalFrame));
+            }
             closeConnection("the link did not adopt the connection");
             return;
         }

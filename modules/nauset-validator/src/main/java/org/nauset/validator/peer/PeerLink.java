@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.protocol.encoding.Bytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -40,6 +41,9 @@ final class PeerLink {
     final RateLimit byteLimit;
     final PeerStatistics statistics;
     final LongAdder receivedBytes = new LongAdder();
+
+    /** What a connection that this link does not adopt is sent: the fork proof, once the peer is muted. */
+    volatile @Nullable Bytes refusalFrame;
 
     private final PeerConnector connector;
     private final boolean isLowerIndex;

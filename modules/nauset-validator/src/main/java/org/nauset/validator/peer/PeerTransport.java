@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
@@ -119,8 +120,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
 
     @Override
-    public void mutePeer(int peerIndex) {
+    public void mutePeer(int peerIndex, ForkProofMessage proof) {
         if (peerIndex != ownIndex) {
+            getLink(peerIndex, Lane.LIVE).refusalFrame = proof.encode();
             for (Lane lane : Lane.values()) {
                 getLink(peerIndex, lane).closeLink("the peer is muted");
             }

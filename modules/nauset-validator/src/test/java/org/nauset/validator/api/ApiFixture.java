@@ -245,7 +245,8 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 0,
-                0);
+                0,
+                List.of());
         return new ServiceStatus(core, List.of(1, 2), 0, 1234, isDiskNearlyFull);
     }
 }

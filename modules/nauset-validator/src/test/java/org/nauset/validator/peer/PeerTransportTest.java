@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryRequest;
@@ -26,6 +27,7 @@ import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.validator.peer.TransportCluster.Node;
@@ -213,19 +215,20 @@ class PeerTransportTest {
     }
 
     @Test
-    void mutedPeerIsDisconnectedAndRefused() throws Exception {
+    void mutedPeerIsDisconnectedAndThenReceivesOnlyTheProof() throws Exception {
         Node server = cluster.startNode(0);
         SSLSocket established = cluster.openLane(1, cluster.addresses.get(0), Lane.LIVE);
 
-        server.transport.mutePeer(1);
+        ForkProofMessage proof = new ForkProofMessage(new SampleValues(1).createForkProof());
+        server.transport.mutePeer(1, proof);
 
         waitUntil("the link is down", () -> !server.transport.isConnected(1));
         PeerInputTest.readUntilClosed(established);
-        SSLSocket refused = cluster.openSocket(1, cluster.addresses.get(0));
-        refused.getOutputStream()
-                .write(TransportCluster.encodeFrame(
-                        new Hello(cluster.context.getSigningContext().clusterId(), Lane.LIVE).encode()));
+        SSLSocket refused = cluster.openLane(1, cluster.addresses.get(0), Lane.LIVE);
+        byte[] expectedFrame = TransportCluster.encodeFrame(proof.encode());
+        assertThat(refused.getInputStream().readNBytes(expectedFrame.length)).isEqualTo(expectedFrame);
         assertThat(PeerInputTest.readUntilClosed(refused)).isZero();
+        assertThat(server.transport.isConnected(1)).isFalse();
     }
 
     /** The node listens on an address that its peers do not know, so each link has exactly one dialer. */

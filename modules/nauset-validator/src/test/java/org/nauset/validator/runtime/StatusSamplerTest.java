@@ -25,8 +25,8 @@ import org.nauset.validator.api.ServiceStatus;
 /** All times are simulated. */
 class StatusSamplerTest {
     private static final long MIN_FREE_DISK_BYTES = 1000;
-    private static final CoreStatus CORE_STATUS =
-            new CoreStatus(CoreStatus.Phase.ACTIVE, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), 0, 0, 0, 0, 0);
+    private static final CoreStatus CORE_STATUS = new CoreStatus(
+            CoreStatus.Phase.ACTIVE, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), 0, 0, 0, 0, 0, List.of());
 
     private final Queue<Runnable> storeTasks = new ArrayDeque<>();
     private long freeDiskBytes = 5000;

@@ -8,6 +8,7 @@ import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.RecoveryReply;
@@ -94,11 +95,11 @@ final class ProcessMonitor {
                     }
 
                     @Override
-                    public void mutePeer(int peerIndex) {
+                    public void mutePeer(int peerIndex, ForkProofMessage proof) {
                         checkCondition(
                                 !cluster.isHonest(peerIndex), "no_honest_muting", () -> "muted validator=" + peerIndex);
                         context.recordEvent("mutings", index);
-                        super.mutePeer(peerIndex);
+                        super.mutePeer(peerIndex, proof);
                     }
                 };
     }
@@ -112,6 +113,7 @@ final class ProcessMonitor {
         }
         reportedHeight = height;
         cluster.ledger.checkReportedBlock(index, block);
+        cluster.blockTime.checkBlock(block);
         if (validator.isHonest()) {
             checkSkippedBlocks(height - 1);
             cluster.ledger.recordHonestBlock(height);
@@ -193,7 +195,12 @@ final class ProcessMonitor {
 
     private void checkSentMessage(PeerMessage message) {
         switch (message) {
-            case UnitMessage unitMessage -> checkSentHeader(unitMessage.unit().signedHeader());
+            case UnitMessage unitMessage -> {
+                checkSentHeader(unitMessage.unit().signedHeader());
+                if (unitMessage.unit().getHeader().creator() == index) {
+                    cluster.blockTime.recordUnit(unitMessage.unit());
+                }
+            }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share -> cluster.ledger.checkHeaderDigest(index, share.height(), share.headerDigest());
             case PeerStatus sent -> validator.claimedSnapshotHeight = sent.snapshotHeight();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.lab.adversary.Adversary;
 import org.nauset.lab.adversary.MemberAccess;
 import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.simulation.check.BlockTimeChecker;
 import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.check.SigningChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
@@ -28,6 +29,7 @@ public final class SimulatedCluster {
     final SimulatedNetwork network;
     final LedgerChecker ledger;
     final SigningChecker signing;
+    final BlockTimeChecker blockTime;
     private final List<SimulatedValidator> validators = new ArrayList<>();
     private final Map<Integer, SigningKey> colluderKeys = new TreeMap<>();
     private List<Fault> lies = List.of();
@@ -45,6 +47,7 @@ public final class SimulatedCluster {
         network = new SimulatedNetwork(context, keys.clusterContext(), delayModel, laneCapacityBytes, this::isHonest);
         ledger = new LedgerChecker(context, keys.clusterContext());
         signing = new SigningChecker(validatorCount);
+        blockTime = new BlockTimeChecker(context, keys.getGenesis());
         for (int index = 0; index < validatorCount; index++) {
             validators.add(new SimulatedValidator(this, index, options.apply(index)));
         }

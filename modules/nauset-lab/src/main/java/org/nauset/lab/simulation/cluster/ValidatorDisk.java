@@ -78,6 +78,10 @@ public final class ValidatorDisk {
         runOperatorCommand(SigningState::markRecovering);
     }
 
+    public void removeMark() {
+        runOperatorCommand(SigningState::removeMark);
+    }
+
     /** Half of the flips are near the end of a file, where damage resembles a torn write. */
     public void flipByte() {
         List<String> names = disk.listAllFiles();

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
@@ -25,13 +26,17 @@ public final class SimulatedNetwork {
     public static final long UNLIMITED_RATE = Long.MAX_VALUE;
 
     private static final long MAX_CONNECT_DELAY_MICROS = 100_000;
+    private static final long REDIAL_DELAY_MICROS = 500_000;
 
     /** One direction of a connection. isConnected and cutCount are equal in both directions. */
     private static final class Link {
         final Lane liveLane;
         final Lane bulkLane;
         boolean isConnected;
-        boolean isRecipientMuted;
+        /** Set while the sender has muted the recipient. */
+        @Nullable
+        Frame forkProof;
+
         int cutCount;
         long sentBytes;
         long writeCount;
@@ -125,10 +130,11 @@ public final class SimulatedNetwork {
             }
 
             @Override
-            public void mutePeer(int peerIndex) {
-                links[sender][peerIndex].isRecipientMuted = true;
+            public void mutePeer(int peerIndex, ForkProofMessage proof) {
+                links[sender][peerIndex].forkProof = new Frame(proof, proof.encode());
                 closeConnection(sender, peerIndex);
                 truncateLink(peerIndex, sender, false);
+                scheduleRefusal(sender, peerIndex);
             }
         };
     }
@@ -170,7 +176,7 @@ public final class SimulatedNetwork {
         for (int peer = 0; peer < validatorCount; peer++) {
             closeConnection(validatorIndex, peer);
             truncateLink(peer, validatorIndex, false);
-            links[validatorIndex][peer].isRecipientMuted = false;
+            links[validatorIndex][peer].forkProof = null;
         }
     }
 
@@ -252,7 +258,21 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** A muted validator that dials receives the proof against it. */
+    private void scheduleRefusal(int acceptor, int dialer) {
+        Link link = links[acceptor][dialer];
+        if (link.forkProof != null) {
+            context.scheduler().scheduleAfter(REDIAL_DELAY_MICROS, () -> {
+                if (link.forkProof != null && link.cutCount == 0 && endpoints[dialer] != null) {
+                    deliverFrame(acceptor, dialer, link.forkProof);
+                }
+            });
+        }
+    }
+
     private void scheduleConnection(int first, int second) {
+        scheduleRefusal(first, second);
+        scheduleRefusal(second, first);
         if (canConnect(first, second)) {
             context.scheduler().scheduleAfter(context.random().drawLogUniform(500, MAX_CONNECT_DELAY_MICROS), () -> {
                 if (canConnect(first, second)) {
@@ -279,7 +299,7 @@ public final class SimulatedNetwork {
                 && endpoints[second] != null
                 && !link.isConnected
                 && link.cutCount == 0
-                && !link.isRecipientMuted
-                && !links[second][first].isRecipientMuted;
+                && link.forkProof == null
+                && links[second][first].forkProof == null;
     }
 }

@@ -53,7 +53,11 @@ class BatchLimitTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "1, 2", "2, 0"})
     void creatorThatLacksItsEarlierUnitsRequeuesTheLaterOne(int lostUnitRecipient, int newUnitRecipient) {
-        ScriptedCluster cluster = new ScriptedCluster(script -> script.maxUnitInstructions = 256);
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.maxUnitInstructions = 256;
+            // The lost units must stay above the floor during a recovery of up to 160 rounds.
+            script.gcDepth = 260;
+        });
         List<PeerMessage> hiddenUnits = new ArrayList<>();
         cluster.dropDeliveries(delivery -> {
             boolean isHidden = delivery.sender() == 3 && delivery.message() instanceof UnitMessage;
@@ -91,7 +95,7 @@ class BatchLimitTest {
         cluster.dropDeliveries(_ -> false);
         cluster.resumeRounds();
 
-        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(150))
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(310))
                         .size())
                 .isEqualTo((EXPECTED_UNITS_PER_BLOCK + 1) * 256);
     }

@@ -44,7 +44,7 @@ class CrashFailureTest {
         cluster.runFor(100);
         cluster.dropDeliveries(_ -> false);
         cluster.startValidator(0);
-        cluster.runFor(5_000);
+        cluster.runFor(13_000);
 
         // With 7 validators it has the parents for a second unit in newestRound, and only the fence stops it.
         assertThat(cluster.getStatus(0).quorumRound()).isEqualTo(newestRound - (validatorCount == 7 ? 1 : 2));

@@ -8,20 +8,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.UnitReference;
 
-/** Every quorum needs validator 0, which receives at most twice the payload rate. */
+/** Slow and lossy links of validators that every quorum needs. */
 class SlowLinkTest {
     private static final int PAYLOAD_BYTES = 12_000;
     private static final int INSTRUCTIONS_PER_SECOND = 100;
     private static final String PAYLOAD = "x".repeat(PAYLOAD_BYTES);
 
+    /** Validator 0 receives at most twice the payload rate, and pauses for 2 s. */
     @ParameterizedTest
     @ValueSource(ints = {4, 13, 31})
     void pauseOnASlowLinkCausesFewDuplicatesAndNoOutage(int validatorCount) {
@@ -67,6 +70,41 @@ class SlowLinkTest {
         assertThat(receivedBytes[0]).isLessThan(5L * instructionCount * PAYLOAD_BYTES / 4);
         sendersByUnit.forEach(
                 (unit, senders) -> assertThat(senders).as("senders of %s", unit).doesNotHaveDuplicates());
+    }
+
+    @Test
+    void slowestNeededPeerCompletesEveryQuorum() {
+        ScriptedCluster cluster =
+                new ScriptedCluster(script -> script.delayModel = (sender, _) -> sender == 2 ? 150_000 : 5_000);
+        cluster.stopValidator(3);
+        cluster.runFor(1000);
+        CoreStatus before = cluster.getStatus(0);
+
+        cluster.waitForIdenticalBlocks(20);
+
+        CoreStatus after = cluster.getStatus(0);
+        assertThat(after.quorumCompletionCounts().get(2)
+                        - before.quorumCompletionCounts().get(2))
+                .isEqualTo(after.quorumRound() - before.quorumRound());
+    }
+
+    @Test
+    void unitsLostWithAConnectionAreFetchedAtOnceAfterAStall() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.stopValidator(3);
+        cluster.pauseRounds();
+        cluster.runFor(5000);
+        cluster.resumeRounds();
+        cluster.runFor(100);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 1 && delivery.recipient() == 0);
+        cluster.runFor(200);
+        long stalledHeight = cluster.getReportedHeight();
+
+        cluster.dropDeliveries(_ -> false);
+        cluster.simulation.getNetwork().resetConnection(0, 1);
+        cluster.runFor(700);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(stalledHeight + 8);
     }
 
     @ParameterizedTest

@@ -1,0 +1,72 @@
+package org.nauset.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.cli.cluster.ClusterLayout;
+import org.nauset.cli.cluster.TestClusterOptions;
+import org.nauset.cli.cluster.TestClusterWriter;
+import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.cli.validator.OfflineStore;
+import org.nauset.consensus.recovery.SigningState;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.GenesisFile;
+
+/** The commands that set and remove the mark of a restored data directory. */
+class RecoveryMarkTest {
+    @TempDir
+    Path directory;
+
+    private ClusterLayout layout;
+
+    @BeforeEach
+    void writeCluster() {
+        layout = new ClusterLayout(directory.resolve("cluster"));
+        List<ValidatorAddresses> addresses =
+                ValidatorAddresses.assignAddresses(4, List.of(ValidatorAddresses.LOOPBACK_HOST), 20_000);
+        TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(layout.directory(), addresses, 1));
+    }
+
+    @Test
+    void removingTheMarkRestoresTheSigningRecord() throws Exception {
+        Bytes originalRecord = readSigningRecord();
+
+        runCommand("mark-recovering").assertSuccess();
+        runCommand("mark-recovering").assertSuccess();
+        assertThat(readSigningRecord()).isNotEqualTo(originalRecord);
+        runCommand("unmark-recovering").assertSuccess();
+
+        assertThat(readSigningRecord()).isEqualTo(originalRecord);
+    }
+
+    @Test
+    void markStaysOnADirectoryWithoutASigningRecord() throws Exception {
+        Files.move(layout.getDataDirectory(0), directory.resolve("lost"));
+
+        runCommand("unmark-recovering").assertFailure("does not exist");
+        runCommand("mark-recovering").assertSuccess();
+        runCommand("unmark-recovering").assertFailure("must recover from its peers");
+    }
+
+    private CommandResult runCommand(String name) throws IOException, InterruptedException {
+        return CommandResult.runCommand(directory, "", "validator", name, "--config", layout.getValidatorConfigFile(0));
+    }
+
+    private Bytes readSigningRecord() {
+        Map<String, Bytes> records = new HashMap<>();
+        OfflineStore.updateStore(
+                layout.getDataDirectory(0),
+                GenesisFile.read(layout.getGenesisFile()),
+                0,
+                store -> records.putAll(store.getSafetyRecords()));
+        return records.get(SigningState.RECORD_KEY);
+    }
+}

@@ -297,7 +297,7 @@ public final class ConsensusCore {
     private boolean canCreateUnit() {
         // While deciding pauses for memory, the quorum round is about the height that it would have reached.
         long reachedHeight = chain.isAtMemoryLimit() ? graph.getQuorumRound() : chain.getDecidedHeight();
-return !ports.store().isFull()
+        return !ports.store().isFull()
                 && !verification.isBacklogged()
                 && !chain.isBacklogged()
                 && reachedHeight

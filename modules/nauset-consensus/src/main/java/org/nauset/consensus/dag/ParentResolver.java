@@ -46,6 +46,12 @@ public final class ParentResolver {
         return new MissingParents(absentSlots, pendingParent, needsParentList);
     }
 
+    /** True if the slot has no pending unit, and is above its creator's admitted ones. */
+    public boolean isAbsent(Slot slot) {
+        return slot.round() > graph.getNewestRound(slot.creator())
+                && pendingUnits.findFirstUnit(slot.round(), slot.creator()) == null;
+    }
+
     /** Returns the slot of one parent that is not satisfied, or null if the unit can be admitted. */
     @Nullable
     Slot findBlockingSlot(PendingUnit unit, List<UnitReference> parentHints) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * The peers that relay one creator's units to this validator. After each trial, the relay that delivered the most units
@@ -21,14 +22,19 @@ final class RelaySlots {
     private final Map<Integer, Integer> deliveryCounts = new LinkedHashMap<>();
 
     private final BitSet candidates = new BitSet();
+    /** The relays that have forwarded nothing yet, not even a duplicate. */
+    private final BitSet silentRelays = new BitSet();
+
+    private final FailedSources failedSources;
     private final IntConsumer changeListener;
     private int nextCandidate;
     private int trialUnitCount;
     private boolean isDelivering;
 
     /** @param changeListener receives each peer that gains or loses a slot */
-    RelaySlots(int firstCandidate, IntConsumer changeListener) {
+    RelaySlots(int firstCandidate, FailedSources failedSources, IntConsumer changeListener) {
         nextCandidate = firstCandidate;
+        this.failedSources = failedSources;
         this.changeListener = changeListener;
     }
 
@@ -43,13 +49,15 @@ final class RelaySlots {
 
     /** The peer held a unit that no relay had delivered. */
     void addCandidate(int peer) {
-        if (isRelay(peer)) {
+        if (isRelay(peer) || failedSources.hasFailed(peer)) {
             return;
         }
+        removeRelaysIf(failedSources::hasFailed);
         if (deliveryCounts.size() == SLOT_COUNT) {
             candidates.set(peer);
         } else {
             deliveryCounts.put(peer, 0);
+            silentRelays.set(peer);
             changeListener.accept(peer);
             startTrial();
         }
@@ -63,8 +71,12 @@ final class RelaySlots {
         }
     }
 
+    void recordForwarding(int peer) {
+        silentRelays.clear(peer);
+    }
+
     void removeRelays() {
-        List.copyOf(deliveryCounts.keySet()).forEach(this::removeRelay);
+        removeRelaysIf(_ -> true);
         candidates.clear();
         isDelivering = false;
     }
@@ -75,7 +87,8 @@ final class RelaySlots {
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .orElse(-1);
-        deliveryCounts.keySet().stream().filter(peer -> peer != winner).toList().forEach(this::removeRelay);
+        silentRelays.stream().forEach(failedSources::recordFailure);
+        removeRelaysIf(peer -> peer != winner);
         while (deliveryCounts.size() < SLOT_COUNT && !candidates.isEmpty()) {
             int peer = candidates.nextSetBit(nextCandidate < candidates.length() ? nextCandidate : 0);
             candidates.clear(peer);
@@ -91,8 +104,13 @@ final class RelaySlots {
         deliveryCounts.replaceAll((_, _) -> 0);
     }
 
-    private void removeRelay(int peer) {
-        deliveryCounts.remove(peer);
-        changeListener.accept(peer);
+    private void removeRelaysIf(IntPredicate filter) {
+        for (int peer : List.copyOf(deliveryCounts.keySet())) {
+            if (filter.test(peer)) {
+                deliveryCounts.remove(peer);
+                silentRelays.clear(peer);
+                changeListener.accept(peer);
+            }
+        }
     }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
-import org.nauset.consensus.dag.PendingUnits;
+import org.nauset.consensus.dag.ParentResolver;
+import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.unit.UnitHeader;
@@ -30,24 +32,28 @@ final class RelaySubscriber {
 
     private final CoreContext context;
     private final UnitGraph graph;
-    private final PendingUnits pendingUnits;
+    private final ParentResolver resolver;
     private final List<RelaySlots> slotsByCreator;
     private final int[] scores;
     private final long[] subscribedMillis;
     private final BitSet lateCreators = new BitSet();
     private final BitSet changedPeers = new BitSet();
 
-    RelaySubscriber(CoreContext context, UnitGraph graph, PendingUnits pendingUnits) {
+    RelaySubscriber(CoreContext context, UnitGraph graph, ParentResolver resolver, FailedSources failedSources) {
         this.context = context;
         this.graph = graph;
-        this.pendingUnits = pendingUnits;
+        this.resolver = resolver;
         int validatorCount = context.getValidatorCount();
-        slotsByCreator = Stream.generate(() -> new RelaySlots(context.getOwnIndex(), changedPeers::set))
+        slotsByCreator = Stream.generate(() -> new RelaySlots(context.getOwnIndex(), failedSources, changedPeers::set))
                 .limit(validatorCount)
                 .toList();
         scores = new int[validatorCount];
         subscribedMillis = new long[validatorCount];
         Arrays.fill(subscribedMillis, Long.MIN_VALUE);
+    }
+
+    boolean isLate(int creator) {
+        return lateCreators.get(creator);
     }
 
     /** True if the creator's next unit is probably on its way from a relay. */
@@ -68,6 +74,9 @@ final class RelaySubscriber {
             changeScore(creator, isNew ? -1 : isTimelyCopy(reference) ? -1 - INDIRECT_UNIT_SCORE : 0);
         } else {
             changeScore(creator, isNew ? INDIRECT_UNIT_SCORE : 0);
+            if (!isFetched) {
+                slots.recordForwarding(peer);
+            }
             if (!isFetched
                     && !slots.isRelay(peer)
                     && context.getNowMillis() >= subscribedMillis[peer] + UNSUBSCRIPTION_TIMEOUT_MILLIS) {
@@ -81,7 +90,11 @@ final class RelaySubscriber {
         // If most creators are late, this validator itself lags, and further copies would only add load.
         if (lateCreators.isEmpty()
                 || lateCreators.cardinality() > scores.length / 2
-                || lateCreators.get(header.creator())) {
+                || lateCreators.get(header.creator())
+                || !context.ports()
+                        .network()
+                        .getPeerVersion(header.creator())
+                        .supportsType(PeerMessage.Type.RELAY_SUBSCRIPTION)) {
             return;
         }
         lateCreators.stream()
@@ -121,7 +134,7 @@ final class RelaySubscriber {
     }
 
     private void addCandidateIfAbsent(int peer, long round, int creator) {
-        if (round > graph.getNewestRound(creator) && pendingUnits.findFirstUnit(round, creator) == null) {
+        if (resolver.isAbsent(new Slot(round, creator))) {
             slotsByCreator.get(creator).addCandidate(peer);
         }
     }

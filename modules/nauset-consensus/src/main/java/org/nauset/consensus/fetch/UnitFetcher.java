@@ -48,7 +48,8 @@ public final class UnitFetcher {
 
     private static final int MAX_DEEP_REQUESTS = 2;
 
-    private record OpenRequest(UnitReference anchor, List<Slot> claimedSlots, long sentMillis, boolean isDeep) {}
+    /** @param slots those that the peer must supply */
+    private record OpenRequest(UnitReference anchor, List<Slot> slots, long sentMillis, boolean isDeep) {}
 
     private static final class Source {
         @Nullable
@@ -73,6 +74,7 @@ public final class UnitFetcher {
     private final CorePorts ports;
     private final DeliveryTracker deliveries;
     private final QueueingDelay queueingDelay;
+    private final FailedSources failedSources;
     private final RelaySubscriber relays;
     private final List<Source> sources;
     private final Map<Slot, OpenRequest> claims = new HashMap<>();
@@ -95,7 +97,8 @@ public final class UnitFetcher {
         ownIndex = context.getOwnIndex();
         ports = context.ports();
         queueingDelay = new QueueingDelay(context, graph);
-        relays = new RelaySubscriber(context, graph, pendingUnits);
+        failedSources = new FailedSources(context.getValidatorCount(), context::getNowMillis);
+        relays = new RelaySubscriber(context, graph, resolver, failedSources);
         nextPollMillis = ports.clock().getMonotonicMillis();
         sources =
                 Stream.generate(Source::new).limit(context.getValidatorCount()).toList();
@@ -125,6 +128,9 @@ public final class UnitFetcher {
         Source source = sources.get(peer);
         source.hasProgress |= hasNewParentList;
         if (source.request != null && source.request.anchor().equals(reply.anchor())) {
+            if (!source.hasProgress && source.request.slots().stream().anyMatch(resolver::isAbsent)) {
+                failedSources.recordFailure(peer);
+            }
             closeRequest(source, source.request);
             nextPollMillis = ports.clock().getMonotonicMillis();
         }
@@ -179,6 +185,10 @@ public final class UnitFetcher {
     /** A request stays open while its reply may be in flight, because a second one would bring the same units. */
     private void closeRequestIfLost(int peer, OpenRequest request, long nowMillis) {
         long deadlineMillis = request.sentMillis() + REPLY_TIMEOUT_MILLIS;
+        if (nowMillis >= deadlineMillis + queueingDelay.getDelayMillis(request.sentMillis())
+                && !request.slots().isEmpty()) {
+            failedSources.recordFailure(peer);
+        }
         if (deliveries.getSettledMillis(peer) >= deadlineMillis) {
             Source source = sources.get(peer);
             source.hasProgress = false;
@@ -191,21 +201,20 @@ public final class UnitFetcher {
     /** Returns when to request the ancestor of unit in slot. */
     private long getFetchMillis(PendingUnit unit, @Nullable Slot slot) {
         long receivedMillis = unit.getReceivedMillis();
-        return slot == null || isInFlight(slot)
-                ? receivedMillis + Math.max(FETCH_DELAY_MILLIS, queueingDelay.getDelayMillis(receivedMillis))
-                : receivedMillis;
+        if (slot == null || isInFlight(slot)) {
+            return receivedMillis + Math.max(FETCH_DELAY_MILLIS, queueingDelay.getDelayMillis(receivedMillis));
+        }
+        return receivedMillis + (slot.round() > 0 && relays.isRelayed(slot.creator()) ? FETCH_DELAY_MILLIS : 0);
     }
 
-    /** False for a parent that nobody sends, and for a parent list, which a unit awaits as a slot of round 0. */
+    /** False for a parent that its creator does not send, and for a parent list, which is awaited as a slot of round 0. */
     private boolean isInFlight(Slot slot) {
         int creator = slot.creator();
-        return slot.round() > 0
+        return slot.round() > pendingUnits.getNewestDirectRound(creator)
                 && creator != ownIndex
-                && !isForker.test(creator)
-                && (relays.isRelayed(creator)
-                        || (!withholding.isWithheld(slot)
-                                && slot.round() > pendingUnits.getNewestDirectRound(creator)
-                                && ports.network().getSendCapacityBytes(creator) > 0));
+                && !withholding.isWithheld(slot)
+                && !relays.isLate(creator)
+                && ports.network().getSendCapacityBytes(creator) > 0;
     }
 
     /** Returns false if other requests already cover the unit's missing parents. */
@@ -227,13 +236,13 @@ public final class UnitFetcher {
                                 || countDeepRequests(nowMillis) >= MAX_DEEP_REQUESTS))) {
             return false;
         }
-        boolean isTrusted = !source.isUnreliable && !withholding.isWithheld(new Slot(graph.getQuorumRound(), peer));
         // Each peer may have linked another variant of a forker's unit, so a reply for that slot replaces no other.
-        List<Slot> claimedSlots = slots.stream()
-                .filter(slot -> isTrusted && !isForker.test(slot.creator()))
-                .toList();
-        OpenRequest request = new OpenRequest(anchor.getReference(), claimedSlots, nowMillis, isDeep);
-        request.claimedSlots().forEach(slot -> claims.put(slot, request));
+        List<Slot> unforkedSlots =
+                slots.stream().filter(slot -> !isForker.test(slot.creator())).toList();
+        OpenRequest request = new OpenRequest(anchor.getReference(), unforkedSlots, nowMillis, isDeep);
+        if (isTrusted(peer) && !failedSources.takeParallelRequest()) {
+            unforkedSlots.forEach(slot -> claims.put(slot, request));
+        }
         source.request = request;
         source.hasProgress = false;
         BitSet missingCreators = new BitSet();
@@ -241,6 +250,12 @@ public final class UnitFetcher {
         requestCount++;
         ports.network().send(peer, new FetchRequest(anchor.getReference(), missingCreators, listHoldings(nowMillis)));
         return true;
+    }
+
+    private boolean isTrusted(int peer) {
+        return !sources.get(peer).isUnreliable
+                && !failedSources.hasFailed(peer)
+                && !withholding.isWithheld(new Slot(graph.getQuorumRound(), peer));
     }
 
     private long countDeepRequests(long nowMillis) {
@@ -276,7 +291,7 @@ public final class UnitFetcher {
     }
 
     private void closeRequest(Source source, OpenRequest request) {
-        request.claimedSlots().forEach(slot -> claims.remove(slot, request));
+        request.slots().forEach(slot -> claims.remove(slot, request));
         source.request = null;
         source.isUnreliable = !source.hasProgress;
         source.closedMillis = ports.clock().getMonotonicMillis();

@@ -12,7 +12,7 @@ class RelaySlotsTest {
     private static final int LIAR_COUNT = 20;
     private static final int HONEST_PEER = LIAR_COUNT;
 
-    private final RelaySlots slots = new RelaySlots(0, _ -> {});
+    private final RelaySlots slots = new RelaySlots(0, new FailedSources(HONEST_PEER + 1, () -> 0), _ -> {});
 
     /** Liars are the first candidates for every unit. They forward it late, or only answer fetches. */
     @ParameterizedTest
@@ -21,7 +21,10 @@ class RelaySlotsTest {
         int trialCount = isFetched ? LIAR_COUNT / 2 + 1 : LIAR_COUNT;
         for (int unitIndex = 0; unitIndex < 10 * trialCount * RelaySlots.TRIAL_UNIT_COUNT; unitIndex++) {
             IntStream.rangeClosed(0, HONEST_PEER).forEach(slots::addCandidate);
-            assertThat(listRelays()).hasSize(RelaySlots.SLOT_COUNT);
+            assertThat(listRelays()).hasSizeBetween(1, RelaySlots.SLOT_COUNT);
+            listRelays().stream()
+                    .filter(peer -> !isFetched || peer == HONEST_PEER)
+                    .forEach(slots::recordForwarding);
             if (unitIndex >= trialCount * RelaySlots.TRIAL_UNIT_COUNT) {
                 assertThat(listRelays()).contains(HONEST_PEER);
             }

@@ -40,6 +40,16 @@ class TimedRunTest {
     }
 
     @Test
+    void colludersThatLinkWithheldUnitsAndSupplyNoneLoseTheirRelaySlots() {
+        Map<String, Long> summary = measureLatency(
+                1, "--one-lie-each --lie WITHHOLD,SILENT_RELAY,SILENT_RELAY,SILENT_RELAY --fault-at-seconds 3");
+
+        assertThat(summary.get("onset_p99_ms")).isLessThan(3000);
+        assertThat(summary.get("settled_block_ms"))
+                .isLessThan(measureLatency(1, "--crashed 4").get("settled_block_ms") * 2 / 3);
+    }
+
+    @Test
     void withholdingCausesNoCatchUp() {
         assertThat(measureLatency(1, "--lie WITHHOLD")).containsEntry("block_requests", 0L);
     }

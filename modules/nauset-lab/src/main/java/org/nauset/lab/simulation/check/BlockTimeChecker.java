@@ -89,7 +89,7 @@ public final class BlockTimeChecker {
         if (blockMillis < minMillis || blockMillis > maxMillis) {
             throw new InvariantViolation(
                     "block_time",
-                    "timestampMillis=%d at height=%d; expected %d to %d"
+                    "timestampMillis=%s at height=%s; expected %s to %s"
                             .formatted(blockMillis, block.getHeight(), minMillis, maxMillis));
         }
     }

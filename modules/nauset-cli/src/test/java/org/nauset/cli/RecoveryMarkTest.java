@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,22 @@ class RecoveryMarkTest {
         runCommand("unmark-recovering").assertFailure("does not exist");
         runCommand("mark-recovering").assertSuccess();
         runCommand("unmark-recovering").assertFailure("must recover from its peers");
+    }
+
+    @Test
+    void backupWithoutItsOldestSegmentIsMarked() throws Exception {
+        // Each opening of the store starts a segment.
+        Bytes originalRecord = readSigningRecord();
+        try (Stream<Path> files = Files.list(layout.getDataDirectory(0))) {
+            Files.delete(files.filter(file -> file.toString().endsWith(".log"))
+                    .sorted()
+                    .findFirst()
+                    .orElseThrow());
+        }
+
+        runCommand("mark-recovering").assertSuccess();
+
+        assertThat(readSigningRecord()).isNotNull().isNotEqualTo(originalRecord);
     }
 
     private CommandResult runCommand(String name) throws IOException, InterruptedException {

@@ -80,7 +80,7 @@ class Simulation:
         if unit.creator not in self.honest:
             targets = targets[: self.options.withholding] + self.random.sample(self.honest, 3)
         parent_times = [p.admitted_ms for p in unit.strong_parents + unit.weak_parents]
-        parents_ms = [max(times) for times in zip([0.0] * len(self.live), *parent_times)]
+        parents_ms = [max(times) for times in zip([0.0] * len(self.live), *parent_times, strict=True)]
         for target in targets:
             arrival_ms = unit.created_ms + self.sample_delay(unit.creator, target)
             if parents_ms[target] > arrival_ms:
@@ -129,7 +129,7 @@ class Simulation:
     def get_quorum_times(self, units: list[TimedUnit]) -> list[float]:
         if len(units) < self.quorum_size:
             return [INFINITY] * len(self.live)
-        return [sorted(t)[self.quorum_size - 1] for t in zip(*(u.admitted_ms for u in units))]
+        return [sorted(t)[self.quorum_size - 1] for t in zip(*(u.admitted_ms for u in units), strict=True)]
 
     def decide_candidate(self, candidate: TimedUnit) -> tuple[bool | None, list[float]]:
         """Returns the decision and the time at which each live validator reaches it."""

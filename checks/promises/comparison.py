@@ -73,7 +73,7 @@ def has_quorum(scenario, seconds):
 
 def check_blocks(records, violations):
     """Each height has one checkpoint, and so has each first position. Returns the block count."""
-    blocks_by_key = {}
+    blocks_by_key: dict[str, tuple] = {}
     for name, record in records.items():
         for block in record["blocks"]:
             for key in (f"height={block[0]}", f"first_position={block[1]}"):
@@ -128,7 +128,7 @@ def check_signatures(records, violations):
         request = {name: record[name] for name in ("cluster_id", "checkpoint_public_key")} | {
             "checkpoints": checkpoints
         }
-        command = ["node", Path(__file__).with_name("verify_checkpoints.mjs")]
+        command = ["node", str(Path(__file__).with_name("verify_checkpoints.mjs"))]
         result = subprocess.run(command, input=json.dumps(request), stdout=subprocess.PIPE, text=True, check=True)
         for message in result.stdout.splitlines():
             violations.add_violation("checkpoint_signature", message)
@@ -156,8 +156,8 @@ def select_quorum_seconds(scenario):
 
 def check_latency(scenario, shards, checks_latency, violations):
     """Returns the figures of the seconds with a quorum. A refusal in them counts as later than the limit."""
-    counts = Counter()
-    counts_by_window = defaultdict(Counter)
+    counts: Counter[int] = Counter()
+    counts_by_window: dict[int, Counter[int]] = defaultdict(Counter)
     refusal_count = 0
     quorum_seconds = select_quorum_seconds(scenario)
     for shard in shards.values():

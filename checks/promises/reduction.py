@@ -120,9 +120,9 @@ class GatewayReducer(Reducer):
     def __init__(self, genesis, stride):
         super().__init__(genesis, stride)
         self.headers = []
-        self.open_submissions = defaultdict(dict)
-        self.refusal_counts = Counter()
-        self.refusal_counts_by_second = Counter()
+        self.open_submissions: defaultdict[int, dict] = defaultdict(dict)
+        self.refusal_counts: Counter[str] = Counter()
+        self.refusal_counts_by_second: Counter[int] = Counter()
         self.refused_members = set()
         self.submission_count = 0
         # By the second of the scheduled send: receipt count by latency bucket.
@@ -238,7 +238,8 @@ class OrderReducer(Reducer):
         previous_checkpoint = None
         other_client_members = set()
         # A checkpoint starts with its big-endian height.
-        for checkpoint, entries in sorted(zip(self.checkpoints, self.block_entries), key=lambda block: block[0]):
+        blocks = zip(self.checkpoints, self.block_entries, strict=True)
+        for checkpoint, entries in sorted(blocks, key=lambda block: block[0]):
             header = wire.decode_header(checkpoint)
             self.check_link(previous_checkpoint, header)
             previous_checkpoint = checkpoint

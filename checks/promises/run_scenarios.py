@@ -26,7 +26,7 @@ def vary_scenario(scenario, seed):
     indexes = generator.sample(range(scenario["validator_count"]), scenario["validator_count"])
     if "gateway_counts" in scenario["load"]:
         indexes.sort()
-    shifts = {}
+    shifts: dict[float, float] = {}
     for fault in scenario["faults"]:
         if "validators" in fault:
             fault["validators"] = [indexes[index] for index in fault["validators"]]

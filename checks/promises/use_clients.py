@@ -8,6 +8,7 @@ import subprocess
 import time
 from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 import wire_format as wire
@@ -24,7 +25,7 @@ SEQUENCE_COUNT = 6
 
 
 def run_nauset(*arguments, input_text=""):
-    command = [REPOSITORY_ROOT / "nauset", *map(str, arguments)]
+    command = [str(REPOSITORY_ROOT / "nauset"), *map(str, arguments)]
     return subprocess.run(
         command, input=input_text, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False
     )
@@ -100,7 +101,7 @@ class ClientCheck:
             class_path,
         ]
         command += [Path(__file__).with_name("LibraryUser.java"), self.directory]
-        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen([*map(str, command)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def read_outcomes(self, library_user, count):
         while count > 0:
@@ -129,7 +130,7 @@ class ClientCheck:
             process.returncode == 0
             and [leaf.payload_digest for leaf in leaves]
             == [wire.compute_hash(b"payload", p.encode()) for p in payloads]
-            and all(earlier.position < later.position for earlier, later in zip(leaves, leaves[1:])),
+            and all(earlier.position < later.position for earlier, later in pairwise(leaves)),
             "receipt_order",
             f"submit with {config_file.name} has exit_code={process.returncode}, receipt_count={len(leaves)}; "
             "expected one receipt per line, with ascending positions",
@@ -172,7 +173,7 @@ class ClientCheck:
         key_file = self.directory / "outsider.key"
         key_file.write_text(f"nauset-secret-key-v1 {self.generator.randbytes(32).hex()}\n")
         key_file.chmod(0o600)
-        attempts = [
+        attempts: list[tuple] = [
             ("NOT_ENROLLED", "submit", "--config", outsider_file),
             ("NOT_ENROLLED", "tail", "--config", outsider_file, "--from", 0, "--count", 1),
             ("reader", "tail", "--config", self.directory / "gateways/0.toml", "--from", 0, "--count", 1),
@@ -183,7 +184,7 @@ class ClientCheck:
             results = list(
                 executor.map(lambda attempt: run_nauset(*attempt[1:], input_text="unauthorized\n"), attempts)
             )
-        for (cause, *arguments), result in zip(attempts, results):
+        for (cause, *arguments), result in zip(attempts, results, strict=True):
             self.check_condition(
                 result.returncode == 1 and not result.stdout and cause.lower() in result.stderr.lower(),
                 "authorization",

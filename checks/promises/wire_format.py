@@ -53,7 +53,7 @@ def compute_header_digest(checkpoint):
 def compute_entry_root(leaf_digests):
     level = leaf_digests or [bytes(DIGEST_SIZE)]
     while len(level) > 1:
-        parents = [compute_hash(b"node", left + right) for left, right in zip(level[0::2], level[1::2])]
+        parents = [compute_hash(b"node", left + right) for left, right in zip(level[0::2], level[1::2], strict=False)]
         level = parents + level[2 * len(parents) :]
     return level[0]
 

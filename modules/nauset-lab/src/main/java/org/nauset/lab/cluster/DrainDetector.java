@@ -12,6 +12,9 @@ final class DrainDetector {
     /** More than the interval between two samples. */
     private static final double STABLE_ORDER_SECONDS = 1.5;
 
+    /** After the drain, a shard with unfinished instructions has this long to look them up. */
+    private static final double LOOKUP_TIMEOUT_SECONDS = 20;
+
     enum State {
         /** The order may be growing, so reading it would disturb the measurement. */
         ORDER_GROWING,
@@ -38,7 +41,7 @@ final class DrainDetector {
     }
 
     void recordSample(double sampleSeconds, long sampledPosition, long clientConnectionCount) {
-        double seconds = Math.min(sampleSeconds, timeoutSeconds + LocalRun.LOAD_EXIT_TIMEOUT_SECONDS);
+        double seconds = Math.min(sampleSeconds, timeoutSeconds + LOOKUP_TIMEOUT_SECONDS);
         if (sampledPosition != nextPosition) {
             nextPosition = sampledPosition;
             activitySeconds = Math.max(activitySeconds, seconds);

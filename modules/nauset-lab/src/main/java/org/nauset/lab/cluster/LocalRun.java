@@ -39,7 +39,7 @@ final class LocalRun implements AutoCloseable {
     /** Lets every process read the origin before it passes. */
     private static final long ORIGIN_LEAD_MILLIS = 500;
     /** After its drain, a load shard looks up unfinished instructions and writes its results. */
-    static final double LOAD_EXIT_TIMEOUT_SECONDS = 180;
+    private static final double LOAD_EXIT_TIMEOUT_SECONDS = 180;
     /** Even after a drain that took all of its time, the validators get this long to agree on the last blocks. */
     private static final double MIN_CATCH_UP_SECONDS = 10;
 

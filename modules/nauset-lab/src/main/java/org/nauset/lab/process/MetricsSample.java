@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public record MetricsSample(
     /** Not a metric of the validator: the sampler adds it. */
     private static final String HOST_CPU_SERIES = "host_cpu_millis";
 
+    /** The sum over the members, so it omits connections that have not authenticated, such as those of another run. */
+    private static final String CLIENT_CONNECTION_SERIES = "member_connections";
+
+    private static final Pattern MEMBER_CONNECTION_SERIES =
+            Pattern.compile("nauset_member_resource_usage\\{.*resource=\"connections\".*");
     private static final String PHASE_PREFIX = "nauset_phase{phase=\"";
     private static final String MUTED_PREFIX = "nauset_peer_muted{peer=\"";
 
@@ -42,7 +48,7 @@ public record MetricsSample(
         HEAP_AFTER_GC_BYTES("nauset_heap_after_gc_bytes", 1),
         CPU_MILLIS("nauset_process_cpu_seconds_total", 1000),
         OPEN_FILE_COUNT("process_files_open_files", 1),
-        CLIENT_CONNECTION_COUNT("nauset_client_connections", 1),
+        CLIENT_CONNECTION_COUNT(CLIENT_CONNECTION_SERIES, 1),
         HOST_CPU_MILLIS(HOST_CPU_SERIES, 1);
 
         private final String metricName;
@@ -61,10 +67,15 @@ public record MetricsSample(
     /** Returns null if the Prometheus text lacks a metric, as it does while the validator opens its store. */
     static @Nullable MetricsSample parseMetrics(
             long unixMillis, long startUnixMillis, long hostCpuMillis, String text) {
-        Map<String, Double> valuesBySeries = new HashMap<>(Map.of(HOST_CPU_SERIES, (double) hostCpuMillis));
+        Map<String, Double> valuesBySeries =
+                new HashMap<>(Map.of(HOST_CPU_SERIES, (double) hostCpuMillis, CLIENT_CONNECTION_SERIES, 0.0));
         text.lines().filter(line -> !line.isEmpty() && !line.startsWith("#")).forEach(line -> {
             int separatorIndex = line.lastIndexOf(' ');
-            valuesBySeries.put(line.substring(0, separatorIndex), Double.valueOf(line.substring(separatorIndex + 1)));
+            String series = line.substring(0, separatorIndex);
+            valuesBySeries.merge(
+                    MEMBER_CONNECTION_SERIES.matcher(series).matches() ? CLIENT_CONNECTION_SERIES : series,
+                    Double.valueOf(line.substring(separatorIndex + 1)),
+                    Double::sum);
         });
         Map<Column, Long> values = new HashMap<>();
         for (Column column : Column.values()) {

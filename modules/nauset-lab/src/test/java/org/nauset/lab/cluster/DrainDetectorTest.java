@@ -24,8 +24,8 @@ class DrainDetectorTest {
 
     @Test
     void endsDespiteAClientThatNeverDisconnects() {
-        detector.recordSample(1000, 100, 1);
-        detector.recordCatchUp(1000);
-        assertThat(detector.getState(1000)).isEqualTo(DrainDetector.State.DRAINED);
+        detector.recordSample(95, 100, 1);
+        detector.recordCatchUp(95);
+        assertThat(detector.getState(95)).isEqualTo(DrainDetector.State.DRAINED);
     }
 }

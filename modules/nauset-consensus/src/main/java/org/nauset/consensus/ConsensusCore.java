@@ -9,6 +9,7 @@ import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
 import org.nauset.consensus.creation.AncestorEnvelopes;
+import org.nauset.consensus.creation.LoadEstimator;
 import org.nauset.consensus.creation.OwnEnvelopes;
 import org.nauset.consensus.creation.ParentSelector;
 import org.nauset.consensus.creation.UnitCreator;
@@ -104,7 +105,7 @@ public final class ConsensusCore {
     private final BlockChain chain;
     private final SigningState signing;
     private final RecoveryProtocol recovery;
-    private final AncestorEnvelopes ancestorEnvelopes;
+    private final LoadEstimator load;
     private final OwnEnvelopes ownEnvelopes;
 
     private final UnitCreator creator;
@@ -141,9 +142,10 @@ public final class ConsensusCore {
         chain = new BlockChain(context, state, graph, verification, new ChainListener());
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
-        ancestorEnvelopes =
-                new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty);
-        ownEnvelopes = new OwnEnvelopes(ports.envelopes(), ancestorEnvelopes);
+        load = new LoadEstimator(genesis, settings, context.getNowMillis());
+        ownEnvelopes = new OwnEnvelopes(
+                ports.envelopes(),
+                new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty));
         creator = new UnitCreator(
                 context,
                 graph,
@@ -151,6 +153,7 @@ public final class ConsensusCore {
                 new ParentSelector(context, graph, this::isFaulty),
                 signing,
                 ownEnvelopes,
+                load,
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
         synchronizer = new Synchronizer(
@@ -370,7 +373,8 @@ public final class ConsensusCore {
                     && !state.getHistory().isOrdered(unit.getReference())
                     && synchronizer.shouldAttest()) {
                 verification.handleAdmittedUnit(unit);
-                ancestorEnvelopes.recordAdmittedUnit(unit);
+                load.recordUnit(
+                        header.creator(), unit.getEnvelopeCount(), unit.getInstructionCount(), unit.getPayloadBytes());
             }
         }
     }

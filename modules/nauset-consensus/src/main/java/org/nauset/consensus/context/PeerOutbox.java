@@ -11,6 +11,7 @@ public final class PeerOutbox {
     private final PeerNetwork network;
     private final Clock clock;
     private final List<PeerMessage> deferredMessages = new ArrayList<>();
+    private long minDelayMillis;
     private long deadlineMillis = Long.MAX_VALUE;
 
     public PeerOutbox(PeerNetwork network, Clock clock) {
@@ -20,7 +21,12 @@ public final class PeerOutbox {
 
     public void broadcast(PeerMessage message) {
         network.broadcast(message);
-        requestFlush(0);
+        deadlineMillis = Math.min(deadlineMillis, clock.getMonotonicMillis());
+    }
+
+    /** Raises the delay of later calls of {@link #broadcastWithin} and {@link #requestFlush} to at least delayMillis. */
+    public void setMinDelay(long delayMillis) {
+        minDelayMillis = delayMillis;
     }
 
     public void broadcastWithin(long delayMillis, PeerMessage message) {
@@ -30,7 +36,7 @@ public final class PeerOutbox {
 
     /** Makes {@link #flushIfDue} return true within delayMillis. */
     public void requestFlush(long delayMillis) {
-        deadlineMillis = Math.min(deadlineMillis, clock.getMonotonicMillis() + delayMillis);
+        deadlineMillis = Math.min(deadlineMillis, clock.getMonotonicMillis() + Math.max(minDelayMillis, delayMillis));
     }
 
     /** Returns true if this step sends packets to every peer, so that further messages cost no packet. */

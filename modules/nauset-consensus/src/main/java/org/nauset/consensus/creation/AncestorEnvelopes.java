@@ -77,7 +77,6 @@ public final class AncestorEnvelopes implements UnitAncestry {
     private final long[] indexedRounds;
 
     private final Deque<Generation> generations = new ArrayDeque<>();
-    private long admittedEnvelopeCount;
 
     /** @param isFaulty true for a creator that is proven faulty, whose copies are ignored */
     public AncestorEnvelopes(int validatorCount, UnitGraph graph, ClientRegistry registry, IntPredicate isFaulty) {
@@ -85,10 +84,6 @@ public final class AncestorEnvelopes implements UnitAncestry {
         this.registry = registry;
         this.isFaulty = isFaulty;
         indexedRounds = new long[validatorCount];
-    }
-
-    public void recordAdmittedUnit(AdmittedUnit unit) {
-        admittedEnvelopeCount += unit.getEnvelopeCount();
     }
 
     /** Call before the own unit of round takes its envelopes. */
@@ -132,11 +127,6 @@ public final class AncestorEnvelopes implements UnitAncestry {
             }
         }
         return null;
-    }
-
-    @Override
-    public long getAdmittedEnvelopeCount() {
-        return admittedEnvelopeCount;
     }
 
     /** Also adds the creator's earlier units that parent descends from. A payload that is only in the log is not read. */

@@ -43,6 +43,7 @@ public final class UnitCreator {
     private final SigningState signing;
     private final OwnEnvelopes ownEnvelopes;
     private final UnitClock unitClock;
+    private final LoadEstimator load;
     private final Listener listener;
     private long createdMillis;
     private long broadcastMillis;
@@ -55,6 +56,7 @@ public final class UnitCreator {
             ParentSelector parentSelector,
             SigningState signing,
             OwnEnvelopes ownEnvelopes,
+            LoadEstimator load,
             Listener listener) {
         this.context = context;
         this.graph = graph;
@@ -62,6 +64,7 @@ public final class UnitCreator {
         this.parentSelector = parentSelector;
         this.signing = signing;
         this.ownEnvelopes = ownEnvelopes;
+        this.load = load;
         this.listener = listener;
         unitClock = new UnitClock(context, graph);
         createdMillis = context.getNowMillis() - context.settings().idleRoundIntervalMillis();
@@ -77,7 +80,7 @@ public final class UnitCreator {
         }
         CoreSettings settings = context.settings();
         long dueMillis =
-                createdMillis + (isIdle() ? settings.idleRoundIntervalMillis() : settings.roundIntervalMillis());
+                createdMillis + (isIdle() ? settings.idleRoundIntervalMillis() : load.getRoundIntervalMillis());
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
         }
@@ -118,6 +121,8 @@ public final class UnitCreator {
 
     private void createUnit(long round, List<UnitReference> strongParents) {
         createdMillis = context.getNowMillis();
+        context.ports().envelopes().updateLoad(load.updateEstimate(createdMillis));
+        context.outbox().setMinDelay(load.getFlushDelayMillis());
         SigningContext signingContext = context.cluster().getSigningContext();
         BitSet strongParentCreators = new BitSet();
         strongParents.forEach(parent -> strongParentCreators.set(parent.creator()));

@@ -10,7 +10,8 @@ public record CoreSettings(
         long randomSeed,
         long roundIntervalMillis,
         long idleRoundIntervalMillis,
-        CoreTuning tuning) {
+        CoreTuning tuning,
+        HighLoadTuning highLoad) {
 
     public static final int DEFAULT_ROUND_INTERVAL_MILLIS = 50;
     public static final int DEFAULT_IDLE_ROUND_INTERVAL_MILLIS = 500;
@@ -21,14 +22,21 @@ public record CoreSettings(
                 randomSeed,
                 DEFAULT_ROUND_INTERVAL_MILLIS,
                 DEFAULT_IDLE_ROUND_INTERVAL_MILLIS,
-                CoreTuning.DEFAULTS);
+                CoreTuning.DEFAULTS,
+                HighLoadTuning.DEFAULTS);
     }
 
     public CoreSettings withRoundIntervals(long roundMillis, long idleMillis) {
-        return new CoreSettings(validatorIndex, randomSeed, roundMillis, idleMillis, tuning);
+        return new CoreSettings(validatorIndex, randomSeed, roundMillis, idleMillis, tuning, highLoad);
     }
 
     public CoreSettings withTuning(CoreTuning newTuning) {
-        return new CoreSettings(validatorIndex, randomSeed, roundIntervalMillis, idleRoundIntervalMillis, newTuning);
+        return new CoreSettings(
+                validatorIndex, randomSeed, roundIntervalMillis, idleRoundIntervalMillis, newTuning, highLoad);
+    }
+
+    public CoreSettings withHighLoad(HighLoadTuning newHighLoad) {
+        return new CoreSettings(
+                validatorIndex, randomSeed, roundIntervalMillis, idleRoundIntervalMillis, tuning, newHighLoad);
     }
 }

@@ -10,6 +10,9 @@ import org.nauset.protocol.envelope.Envelope;
 public interface EnvelopeQueue {
     boolean isEmpty();
 
+    /** Called before each own unit. */
+    void updateLoad(ClusterLoad load);
+
     /**
      * Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, in arrival order per gateway.
      * It omits those that ancestry already holds.

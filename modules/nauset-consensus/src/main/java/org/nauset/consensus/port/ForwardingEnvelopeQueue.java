@@ -17,6 +17,11 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
+    public void updateLoad(ClusterLoad load) {
+        queue.updateLoad(load);
+    }
+
+    @Override
     public List<Envelope> takeEnvelopes(UnitAncestry ancestry) {
         return queue.takeEnvelopes(ancestry);
     }

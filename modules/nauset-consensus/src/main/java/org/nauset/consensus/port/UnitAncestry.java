@@ -17,7 +17,4 @@ public interface UnitAncestry {
 
     @Nullable
     Copy findCopy(Envelope envelope);
-
-    /** The envelopes in all units that have been admitted for verification since the start. */
-    long getAdmittedEnvelopeCount();
 }

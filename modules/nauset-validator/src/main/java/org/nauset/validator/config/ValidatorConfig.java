@@ -3,6 +3,7 @@ package org.nauset.validator.config;
 import java.nio.file.Path;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreTuning;
+import org.nauset.consensus.port.HighLoadTuning;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
@@ -19,7 +20,8 @@ public record ValidatorConfig(
         int roundIntervalMillis,
         int idleRoundIntervalMillis,
         int inputPollIntervalMillis,
-        CoreTuning tuning) {
+        CoreTuning tuning,
+        HighLoadTuning highLoad) {
 
     /** A block takes about five rounds, so a longer interval would rule out finality within 3 s. */
     private static final int MAX_ROUND_INTERVAL_MILLIS = 1000;
@@ -53,6 +55,7 @@ public record ValidatorConfig(
         int inputPollIntervalMillis = config.getInt(
                 "input_poll_interval_millis", DEFAULT_INPUT_POLL_INTERVAL_MILLIS, 0, MAX_INPUT_POLL_INTERVAL_MILLIS);
         CoreTuning tuning = readTuning(config);
+        HighLoadTuning highLoad = readHighLoadTuning(config);
         CredentialFiles credentialFiles = CredentialFiles.read(config, storage.dataDirectory());
         config.rejectUnknownKeys();
         return new ValidatorConfig(
@@ -65,12 +68,28 @@ public record ValidatorConfig(
                 roundIntervalMillis,
                 idleRoundIntervalMillis,
                 inputPollIntervalMillis,
-                tuning);
+                tuning,
+                highLoad);
     }
 
     /** A round costs each validator CPU time in proportion to the validator count: 50 ms up to 100, 75 ms at 150. */
     private static int computeDefaultRoundIntervalMillis(Genesis genesis) {
         return Math.max(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS, genesis.getValidatorCount() / 2);
+    }
+
+    private static HighLoadTuning readHighLoadTuning(ConfigFile config) {
+        HighLoadTuning defaults = HighLoadTuning.DEFAULTS;
+        return new HighLoadTuning(
+                config.getLong("high_load_threshold_per_second", defaults.thresholdPerSecond(), 1, 1L << 40),
+                config.getLong(
+                        "high_load_merge_delay_millis", defaults.mergeDelayMillis(), 0, MAX_ROUND_INTERVAL_MILLIS),
+                config.getLong(
+                        "high_load_flush_delay_millis", defaults.flushDelayMillis(), 0, MAX_ROUND_INTERVAL_MILLIS),
+                config.getLong(
+                        "high_load_round_interval_millis",
+                        defaults.roundIntervalMillis(),
+                        0,
+                        MAX_ROUND_INTERVAL_MILLIS));
     }
 
     private static CoreTuning readTuning(ConfigFile config) {

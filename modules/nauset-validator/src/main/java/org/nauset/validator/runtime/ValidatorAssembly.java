@@ -190,7 +190,8 @@ final class ValidatorAssembly {
     private ConsensusCore createCore(CorePorts ports) {
         CoreSettings settings = CoreSettings.createDefaults(config.validatorIndex(), new SecureRandom().nextLong())
                 .withRoundIntervals(config.roundIntervalMillis(), config.idleRoundIntervalMillis())
-                .withTuning(config.tuning());
+                .withTuning(config.tuning())
+                .withHighLoad(config.highLoad());
         ValidatorCredentials credentials = config.credentials();
         ValidatorKeys keys = new ValidatorKeys(
                 credentials.validatorKey(), credentials.beaconShareKey(), credentials.checkpointShareKey());

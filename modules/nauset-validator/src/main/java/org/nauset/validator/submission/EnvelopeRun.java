@@ -8,10 +8,16 @@ final class EnvelopeRun {
     /** That of the first envelope. The member pays for the others with its later runs. */
     final double virtualFinishTime;
 
+    final long startMillis;
+    /** False while it waits for the merge delay. */
+    boolean isReleased;
+
     private int cost;
 
-    EnvelopeRun(double virtualFinishTime) {
+    EnvelopeRun(double virtualFinishTime, long startMillis, boolean isReleased) {
+        this.isReleased = isReleased;
         this.virtualFinishTime = virtualFinishTime;
+        this.startMillis = startMillis;
     }
 
     void addCost(int envelopeCost) {

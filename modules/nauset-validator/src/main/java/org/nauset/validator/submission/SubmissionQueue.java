@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.nauset.consensus.port.Clock;
+import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.consensus.port.UnitAncestry;
@@ -62,12 +62,11 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final MemberShares shares;
     private final GatewayShares gatewayShares;
     private final BacklogDetector backlogs;
-    private final PriorityQueue<Submission> queued = new PriorityQueue<>();
+    private final RunQueue queued;
     private final IdentityHashMap<List<Envelope>, List<Submission>> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
     private final HeldSubmissions held = new HeldSubmissions();
-    private long admittedEnvelopeCount;
-    private long queuedCost;
+    private long mergeDelayMillis;
     private long outstandingCost;
     private long acceptedCount;
     private long duplicateCount;
@@ -95,6 +94,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
         shares = new MemberShares(memberCount, validatorIndex, usage);
         gatewayShares = new GatewayShares(memberCount);
+        queued = new RunQueue(memberCount);
         backlogs = new BacklogDetector(memberCount);
     }
 
@@ -155,7 +155,13 @@ public final class SubmissionQueue implements EnvelopeQueue {
 
     @Override
     public synchronized boolean isEmpty() {
-        return queuedCost == 0 && held.isEmpty();
+        return queued.getSubmissionCount() == 0 && held.isEmpty();
+    }
+
+    @Override
+    public synchronized void updateLoad(ClusterLoad load) {
+        unitBudget.updateBudget(load.newEnvelopeCount(), clock.getMonotonicMillis());
+        mergeDelayMillis = load.mergeDelayMillis();
     }
 
     @Override
@@ -197,7 +203,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 requeuedCount,
                 completedCount,
                 skippedCount,
-                queued.size(),
+                queued.getSubmissionCount(),
                 (int) (acceptedCount - completedCount),
                 outstandingCost,
                 Math.round(unitBudget.getFraction() * parameters.maxUnitBytes()));
@@ -234,21 +240,23 @@ public final class SubmissionQueue implements EnvelopeQueue {
         double unitCount = Math.max(
                 MIN_QUEUE_UNIT_COUNT,
                 MAX_QUEUE_UNIT_COUNT - QUEUE_DECREASE_PER_UNIT * backlogs.getWaitingUnitCount(memberIndex));
+        double unitCost = unitBudget.getFraction() * parameters.maxUnitBytes();
+        // Runs that wait for the merge delay are no backlog.
+        unitCount += Math.min(MAX_QUEUE_UNIT_COUNT, queued.getDelayedCost() / unitCost);
         // A busy gateway must not keep the other gateways of its member out, so those with few envelopes may use twice
         // the
         // member's share. That delays only this member.
         int shareFactor = gatewayShares.isBelowShare(gatewayId, memberIndex) ? 2 : 1;
-        return shares.hasRoom(
-                memberIndex, cost, unitBudget.getFraction() * parameters.maxUnitBytes(), shareFactor * unitCount);
+        return shares.hasRoom(memberIndex, cost, unitCost, shareFactor * unitCount);
     }
 
     private Submission addSubmission(Digest key, Envelope envelope, int memberIndex, int cost) {
+        long nowMillis = clock.getMonotonicMillis();
         double finishTime = shares.assignFinishTime(memberIndex, cost);
         EnvelopeRun openRun = gatewayShares.findOpenRun(envelope.getClientId());
-        EnvelopeRun run = openRun != null ? openRun : new EnvelopeRun(finishTime);
+        EnvelopeRun run = openRun != null ? openRun : new EnvelopeRun(finishTime, nowMillis, mergeDelayMillis == 0);
         run.addCost(cost);
-        Submission submission =
-                new Submission(envelope, memberIndex, cost, clock.getMonotonicMillis(), run, acceptedCount++);
+        Submission submission = new Submission(envelope, memberIndex, cost, nowMillis, run, acceptedCount++);
         queueSubmission(submission);
         submissionsByKey.putIfAbsent(key, submission);
         outstandingCost += cost;
@@ -256,22 +264,20 @@ public final class SubmissionQueue implements EnvelopeQueue {
     }
 
     private void queueSubmission(Submission submission) {
-        queued.add(submission);
-        queuedCost += submission.cost;
+        queued.addSubmission(submission);
         shares.recordQueued(submission);
         gatewayShares.recordQueued(submission);
     }
 
     private List<Envelope> fillUnit(UnitAncestry ancestry) {
         long nowMillis = clock.getMonotonicMillis();
-        unitBudget.updateBudget(ancestry.getAdmittedEnvelopeCount() - admittedEnvelopeCount, nowMillis);
-        admittedEnvelopeCount = ancestry.getAdmittedEnvelopeCount();
+        queued.releaseRuns(nowMillis - mergeDelayMillis);
         shares.startUnit();
         List<Submission> submissions = new ArrayList<>();
         List<Envelope> envelopes = new ArrayList<>();
         UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
-        while (!queued.isEmpty() && outstandingCost - queuedCost < MAX_IN_FLIGHT_COST) {
-            Submission next = queued.element();
+        Submission next;
+        while ((next = queued.peekSubmission()) != null && outstandingCost - queued.getCost() < MAX_IN_FLIGHT_COST) {
             if (!held.tryHold(next, ancestry)) {
                 boolean isWithinBudget = unit.getEnvelopeCount() < unitBudget.getSignatureCount()
                         || next.envelope.isContinuationOf(envelopes.getLast());
@@ -281,12 +287,11 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 submissions.add(next);
                 envelopes.add(next.envelope);
             }
-            queued.remove();
-            queuedCost -= next.cost;
+            queued.removeSubmission();
             shares.recordTaken(next);
             gatewayShares.recordTaken(next);
         }
-        backlogs.recordUnit(memberIndex -> shares.getQueuedCost(memberIndex) > 0, nowMillis);
+        backlogs.recordUnit(queued::hasAvailableSubmission, nowMillis);
         if (!envelopes.isEmpty()) {
             inFlight.put(envelopes, submissions);
         }

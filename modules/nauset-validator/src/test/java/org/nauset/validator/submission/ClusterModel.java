@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
+import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.Envelope;
@@ -62,8 +63,9 @@ final class ClusterModel {
                     unitsByRound.getLast().stream().mapToInt(List::size).sum();
             long networkMillis = Math.round(networkRoundMillis * random.nextDouble(0.7, 1.3));
             submitArrivals(flows, Math.max(networkMillis, 1000 * envelopeCount / capacityPerSecond));
-            ancestry.admittedEnvelopeCount += envelopeCount;
+
             queues.forEach(queue -> queue.recordVerificationWork(1_000_000_000 * envelopeCount / capacityPerSecond));
+            queues.forEach(queue -> queue.updateLoad(new ClusterLoad(envelopeCount, 0)));
             if (unitsByRound.size() == finalityRoundCount) {
                 List<List<Envelope>> units = unitsByRound.remove();
                 List<Entry> entries = units.stream()

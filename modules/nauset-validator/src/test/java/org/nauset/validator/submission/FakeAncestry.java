@@ -10,7 +10,6 @@ import org.nauset.protocol.envelope.Envelope;
 public final class FakeAncestry implements UnitAncestry {
     final Set<Envelope> finalEnvelopes = new HashSet<>();
     final Map<Envelope, Copy> copies = new HashMap<>();
-    long admittedEnvelopeCount;
 
     @Override
     public boolean isFinal(Envelope envelope) {
@@ -20,10 +19,5 @@ public final class FakeAncestry implements UnitAncestry {
     @Override
     public Copy findCopy(Envelope envelope) {
         return copies.get(envelope);
-    }
-
-    @Override
-    public long getAdmittedEnvelopeCount() {
-        return admittedEnvelopeCount;
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
@@ -181,6 +182,30 @@ final class SubmissionQueueTest {
             submitEnvelope(arrivals.getLast());
         }
         assertThat(queue.takeEnvelopes(ancestry)).map(arrivals::indexOf).containsExactly(0, 2, 4, 1, 3, 5);
+    }
+
+    @Test
+    void delaysARunUntilItsFirstEnvelopeIsDueWithoutReportingABacklog() {
+        queue.updateLoad(new ClusterLoad(0, 400));
+        for (int unitIndex = 0; unitIndex < 4; unitIndex++) {
+            submitEnvelopes(0, 1);
+            assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+            assertThat(queue.isEmpty()).isFalse();
+            assertThat(queue.isBacklogged(0)).isFalse();
+            clock.advanceTime(100);
+        }
+        assertThat(queue.takeEnvelopes(ancestry)).hasSize(4);
+    }
+
+    @Test
+    void releasesAFullRunBeforeItsMergeDelayEnds() {
+        queue.updateLoad(new ClusterLoad(0, 400));
+        submitEnvelope(envelopes.createEnvelope(0, 0, 1, EnvelopeRun.MAX_COST));
+        submitEnvelope(envelopes.createEnvelope(0, 1, 1, 10));
+
+        assertThat(queue.takeEnvelopes(ancestry))
+                .map(Envelope::getFirstSequence)
+                .containsExactly(0L);
     }
 
     @ParameterizedTest

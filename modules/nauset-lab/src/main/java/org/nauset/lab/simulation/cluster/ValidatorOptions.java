@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.cluster;
 
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreTuning;
+import org.nauset.consensus.port.HighLoadTuning;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.genesis.Genesis;
@@ -34,7 +35,8 @@ public record ValidatorOptions(
                 .withRoundIntervals(
                         roundIntervalMillis * random.drawOneOf(1, 1, 1, 1, 2),
                         roundIntervalMillis * random.drawOneOf(2, 5, 10))
-                .withTuning(tuning);
+                .withTuning(tuning)
+                .withHighLoad(validatorIndex % 2 == 0 ? HighLoadTuning.DEFAULTS : new HighLoadTuning(20, 100, 50, 60));
         StoreSettings storeSettings = StoreSettings.createDefaults(genesis, validatorIndex)
                 .withSegmentBytes(random.drawOneOf(4 << 10, 32 << 10, 256 << 10, 128 << 20))
                 .withBlockCacheBytes(random.drawOneOf(0, 16 << 10, 64 << 20));

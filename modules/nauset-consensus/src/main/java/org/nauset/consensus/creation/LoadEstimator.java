@@ -1,0 +1,79 @@
+package org.nauset.consensus.creation;
+
+import java.util.Arrays;
+import org.nauset.consensus.port.ClusterLoad;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.protocol.genesis.Genesis;
+
+/**
+ * Estimates the cluster's load from admitted units, and derives the delays of {@link CoreSettings#highLoad}. It omits the f
+ * busiest creators, so faulty ones cannot raise the estimate above the honest creators' total.
+ */
+public final class LoadEstimator {
+    /** The backlog of a 5 s stall at the standard load then stays near the threshold. */
+    private static final double TIME_CONSTANT_SECONDS = 3;
+
+    /** At the round interval, at most f creators fill more than this fraction of max_unit_bytes. */
+    private static final double MAX_FILL_FRACTION = 0.6;
+
+    private final Genesis genesis;
+    private final CoreSettings settings;
+    /** Per second, by creator. */
+    private final double[] instructionRates;
+
+    private final double[] byteRates;
+    private long newEnvelopeCount;
+    private long updateMillis;
+    /** From 0 at the threshold to 1 at twice the threshold. */
+    private double delayFraction;
+    /** The time in which the (f + 1)-th busiest creator reaches MAX_FILL_FRACTION. */
+    private double fillMillis;
+
+    public LoadEstimator(Genesis genesis, CoreSettings settings, long nowMillis) {
+        this.genesis = genesis;
+        this.settings = settings;
+        instructionRates = new double[genesis.getValidatorCount()];
+        byteRates = new double[genesis.getValidatorCount()];
+        updateMillis = nowMillis;
+    }
+
+    public void recordUnit(int creator, int envelopeCount, int instructionCount, int payloadBytes) {
+        newEnvelopeCount += envelopeCount;
+        instructionRates[creator] += instructionCount / TIME_CONSTANT_SECONDS;
+        byteRates[creator] += payloadBytes / TIME_CONSTANT_SECONDS;
+    }
+
+    /** Call before each own unit. */
+    ClusterLoad updateEstimate(long nowMillis) {
+        double decayFactor = StrictMath.exp((updateMillis - nowMillis) / 1000.0 / TIME_CONSTANT_SECONDS);
+        updateMillis = nowMillis;
+        int quorumSize = genesis.getQuorumSize();
+        double rate = Arrays.stream(decayAndSortRates(instructionRates, decayFactor), 0, quorumSize)
+                .sum();
+        delayFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
+        double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
+        fillMillis = 1000 * MAX_FILL_FRACTION * genesis.parameters().maxUnitBytes() / byteRate;
+        ClusterLoad load = new ClusterLoad(
+                newEnvelopeCount, Math.round(delayFraction * settings.highLoad().mergeDelayMillis()));
+        newEnvelopeCount = 0;
+        return load;
+    }
+
+    long getFlushDelayMillis() {
+        return Math.round(delayFraction * settings.highLoad().flushDelayMillis());
+    }
+
+    long getRoundIntervalMillis() {
+        long minMillis = settings.roundIntervalMillis();
+        double millis = minMillis + delayFraction * (settings.highLoad().roundIntervalMillis() - minMillis);
+        return Math.max(minMillis, Math.round(Math.min(millis, fillMillis)));
+    }
+
+    /** Multiplies rates by decayFactor, and returns a copy in ascending order. */
+    private static double[] decayAndSortRates(double[] rates, double decayFactor) {
+        Arrays.setAll(rates, creator -> rates[creator] * decayFactor);
+        double[] sortedRates = rates.clone();
+        Arrays.sort(sortedRates);
+        return sortedRates;
+    }
+}

@@ -1,0 +1,56 @@
+package org.nauset.consensus.creation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.port.ClusterLoad;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.HighLoadTuning;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Genesis;
+
+final class LoadEstimatorTest {
+    private static final Genesis GENESIS =
+            DealtCluster.dealLocalCluster(16, 0, new Random(1)).genesis();
+
+    private final LoadEstimator estimator = new LoadEstimator(GENESIS, CoreSettings.createDefaults(0, 0), 0);
+
+    @Test
+    void faultyCreatorsCannotTurnOnDelaysAtTheStandardLoad() {
+        ClusterLoad load = runRounds(creator -> creator < GENESIS.getFaultBound() ? 1_000_000 : 40_000 / 11, 300);
+
+        assertThat(load).isEqualTo(new ClusterLoad(16, 0));
+        assertThat(estimator.getFlushDelayMillis()).isZero();
+        assertThat(estimator.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
+    }
+
+    @Test
+    void highLoadTurnsOnFullDelays() {
+        assertThat(runRounds(_ -> 10_000, 100).mergeDelayMillis())
+                .isEqualTo(HighLoadTuning.DEFAULTS.mergeDelayMillis());
+        assertThat(estimator.getFlushDelayMillis()).isEqualTo(HighLoadTuning.DEFAULTS.flushDelayMillis());
+        assertThat(estimator.getRoundIntervalMillis()).isEqualTo(HighLoadTuning.DEFAULTS.roundIntervalMillis());
+    }
+
+    @Test
+    void fullUnitsKeepRoundsShort() {
+        runRounds(_ -> 10_000, GENESIS.parameters().maxUnitBytes() / 500);
+
+        assertThat(estimator.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
+    }
+
+    /** Runs 20 s of rounds of 50 ms, with one envelope per unit. */
+    private ClusterLoad runRounds(IntUnaryOperator ratesByCreator, int instructionBytes) {
+        ClusterLoad load = null;
+        for (int round = 1; round <= 400; round++) {
+            for (int creator = 0; creator < GENESIS.getValidatorCount(); creator++) {
+                int instructionCount = ratesByCreator.applyAsInt(creator) / 20;
+                estimator.recordUnit(creator, 1, instructionCount, instructionCount * instructionBytes);
+            }
+            load = estimator.updateEstimate(50L * round);
+        }
+        return load;
+    }
+}

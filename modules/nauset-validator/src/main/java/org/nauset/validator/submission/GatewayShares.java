@@ -37,11 +37,10 @@ final class GatewayShares {
                         <= envelopeCountsByMember[memberIndex];
     }
 
-    /** The run of the gateway's newest queued envelope, unless it is full. */
     @Nullable
-    EnvelopeRun findOpenRun(Digest gatewayId) {
+    Submission findNewestSubmission(Digest gatewayId) {
         QueuedGateway gateway = gatewaysById.get(gatewayId);
-        return gateway == null || gateway.newest.run.isFull() ? null : gateway.newest.run;
+        return gateway == null ? null : gateway.newest;
     }
 
     void recordQueued(Submission submission) {

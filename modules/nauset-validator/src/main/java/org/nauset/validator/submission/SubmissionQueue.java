@@ -53,7 +53,6 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final Runnable wakeUpCallback;
     private final LongConsumer latencyRecorder;
     private final int memberCount;
-    private final int signatureCost;
     private final int instructionCost;
 
     // The monitor of this object guards all state below. No callback runs under it.
@@ -87,7 +86,6 @@ public final class SubmissionQueue implements EnvelopeQueue {
         this.clock = clock;
         this.wakeUpCallback = wakeUpCallback;
         this.latencyRecorder = latencyRecorder;
-        signatureCost = parameters.maxUnitBytes() / parameters.maxUnitEnvelopes();
         instructionCost = parameters.maxUnitBytes() / parameters.maxUnitInstructions();
         unitBudget = new UnitBudget(genesis, clock.getMonotonicMillis());
         memberCount = genesis.getValidatorCount();
@@ -107,11 +105,12 @@ public final class SubmissionQueue implements EnvelopeQueue {
     public AdmissionResult submitEnvelope(
             Envelope envelope, int memberIndex, Predicate<Envelope> signatureCheck, OutcomeListener listener) {
         Digest key = computeKey(envelope);
-        int cost = computeCost(envelope);
+        int cost;
         synchronized (this) {
             if (joinDuplicate(key, envelope, listener)) {
                 return AdmissionResult.DUPLICATE;
             }
+            cost = computeCost(envelope);
             if (!hasCapacity(envelope.getClientId(), memberIndex, cost)) {
                 overloadedCount++;
                 return AdmissionResult.OVERLOADED;
@@ -220,10 +219,15 @@ public final class SubmissionQueue implements EnvelopeQueue {
         return Digest.decode(encoded.slice(encoded.getLength() - Envelope.SIGNATURE_BYTES, Digest.SIZE_BYTES));
     }
 
+    /** An envelope that continues its gateway's newest queued one will merge with it, and needs no signature of its own. */
     private int computeCost(Envelope envelope) {
-        return Math.max(
-                UnitPayload.getFramedBytes(envelope),
-                Math.max(signatureCost, instructionCost * envelope.getPayloads().size()));
+        Submission previous = gatewayShares.findNewestSubmission(envelope.getClientId());
+        int cost = previous != null && !previous.run.isFull() && envelope.isContinuationOf(previous.envelope)
+                ? envelope.getEncoded().getLength() - Envelope.OVERHEAD_BYTES
+                : Math.max(
+                        UnitPayload.getFramedBytes(envelope),
+                        parameters.maxUnitBytes() / unitBudget.getSignatureCount());
+        return Math.max(cost, instructionCost * envelope.getPayloads().size());
     }
 
     private boolean joinDuplicate(Digest key, Envelope envelope, OutcomeListener listener) {
@@ -240,7 +244,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         double unitCount = Math.max(
                 MIN_QUEUE_UNIT_COUNT,
                 MAX_QUEUE_UNIT_COUNT - QUEUE_DECREASE_PER_UNIT * backlogs.getWaitingUnitCount(memberIndex));
-        double unitCost = unitBudget.getFraction() * parameters.maxUnitBytes();
+        double unitCost = parameters.maxUnitBytes();
         // Runs that wait for the merge delay are no backlog.
         unitCount += Math.min(MAX_QUEUE_UNIT_COUNT, queued.getDelayedCost() / unitCost);
         // A busy gateway must not keep the other gateways of its member out, so those with few envelopes may use twice
@@ -253,8 +257,10 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private Submission addSubmission(Digest key, Envelope envelope, int memberIndex, int cost) {
         long nowMillis = clock.getMonotonicMillis();
         double finishTime = shares.assignFinishTime(memberIndex, cost);
-        EnvelopeRun openRun = gatewayShares.findOpenRun(envelope.getClientId());
-        EnvelopeRun run = openRun != null ? openRun : new EnvelopeRun(finishTime, nowMillis, mergeDelayMillis == 0);
+        Submission previous = gatewayShares.findNewestSubmission(envelope.getClientId());
+        EnvelopeRun run = previous != null && !previous.run.isFull()
+                ? previous.run
+                : new EnvelopeRun(finishTime, nowMillis, mergeDelayMillis == 0);
         run.addCost(cost);
         Submission submission = new Submission(envelope, memberIndex, cost, nowMillis, run, acceptedCount++);
         queueSubmission(submission);

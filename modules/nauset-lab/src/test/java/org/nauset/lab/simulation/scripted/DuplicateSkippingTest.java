@@ -3,8 +3,8 @@ package org.nauset.lab.simulation.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.block.Entry;
@@ -12,15 +12,18 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitPayload;
 
-/** Validator 3 includes a copy of an envelope that validator 0 has accepted. */
+/** Validator 3 includes a copy of an envelope that an honest validator has accepted. */
 class DuplicateSkippingTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
-    private final Set<Long> inclusionRounds = new TreeSet<>();
+    private final ScriptedCluster cluster = new ScriptedCluster(script -> {
+        script.validatorCount = 10;
+        script.byzantineIndexes = List.of(3);
+    });
+    private final TreeSet<Long> inclusionRounds = new TreeSet<>();
 
     DuplicateSkippingTest() {
         cluster.observeDeliveries(delivery -> {
             if (delivery.message() instanceof UnitMessage message
-                    && message.unit().getHeader().creator() == 0
+                    && message.unit().getHeader().creator() != 3
                     && !UnitPayload.parseEnvelopes(
                                     message.unit().payload(),
                                     cluster.keys.getGenesis().parameters())
@@ -32,7 +35,8 @@ class DuplicateSkippingTest {
 
     @Test
     void envelopeThatAParentHoldsAsPartOfALargerOneIsOmitted() {
-        raceCopy(cluster.signInstructions(0, "a", "b", "c"), cluster.signInstructions(1, "b"));
+        sendCopies(List.of(cluster.signInstructions(0, "a", "b", "c")));
+        submitAndResume(cluster.signInstructions(1, "b"));
 
         assertThat(listFinalSequences()).containsExactly(0L, 1L, 2L);
         assertThat(inclusionRounds).isEmpty();
@@ -40,17 +44,12 @@ class DuplicateSkippingTest {
 
     @Test
     void forgedCopyDelaysAnEnvelopeByAFewRoundsAndOnlyOnce() {
-        Envelope first = cluster.signInstructions(0, "a");
-        long firstRound = raceCopy(corruptSignature(first), first);
-        assertThat(listFinalSequences()).containsExactly(0L);
-        assertThat(inclusionRounds)
-                .singleElement()
-                .satisfies(round -> assertThat(round).isBetween(firstRound + 2, firstRound + 8));
+        long firstRound = raceForgedCopies(0);
+        assertThat(listFinalSequences()).hasSize(49);
+        assertThat(inclusionRounds.getLast()).isBetween(firstRound + 2, firstRound + 8);
 
-        inclusionRounds.clear();
-        Envelope second = cluster.signInstructions(1, "b");
-        long secondRound = raceCopy(corruptSignature(second), second);
-        assertThat(listFinalSequences()).containsExactly(0L, 1L);
+        long secondRound = raceForgedCopies(50);
+        assertThat(listFinalSequences()).hasSize(98);
         assertThat(inclusionRounds).containsExactly(secondRound + 1);
     }
 
@@ -68,12 +67,27 @@ class DuplicateSkippingTest {
         assertThat(inclusionRounds).containsExactly(round + 1);
     }
 
-    /** Returns the round of the copy's unit. */
-    private long raceCopy(Envelope copy, Envelope envelope) {
+    /** Each honest validator gets its own envelope, because those that check the liar's unit expose it at once. */
+    private long raceForgedCopies(long firstSequence) {
+        List<Envelope> envelopes = LongStream.range(firstSequence, firstSequence + 10)
+                .mapToObj(sequence -> cluster.signInstructions(sequence, "a"))
+                .toList();
+        // Without recent attestations, every validator would check every unit.
+        cluster.runLoad(firstSequence + 10, 40, cluster.listRunningIndexes());
+        long round = sendCopies(
+                envelopes.stream().map(DuplicateSkippingTest::corruptSignature).toList());
+        cluster.runFor(100);
+        inclusionRounds.clear();
+        cluster.listRunningIndexes().forEach(index -> cluster.submitEnvelope(index, envelopes.get(index)));
+        cluster.resumeRounds();
+        return round;
+    }
+
+    /** Pauses the cluster, and returns the round of the copies' unit. */
+    private long sendCopies(List<Envelope> copies) {
         long round = cluster.pauseRounds();
         ByzantinePeer peer = cluster.getByzantinePeer(3);
-        peer.network.broadcast(peer.signUnit(round, UnitPayload.encode(List.of(copy))));
-        submitAndResume(envelope);
+        peer.network.broadcast(peer.signUnit(round, UnitPayload.encode(copies)));
         return round;
     }
 

@@ -127,6 +127,7 @@ class OrderingFailureTest {
             script.gcDepth = GC_DEPTH;
             script.snapshotInterval = 10;
             script.sequenceWindow = 256;
+            script.byzantineIndexes = List.of(3);
         });
         Envelope seventh = cluster.signInstructions(7, "seventh");
         Envelope eighth = cluster.signInstructions(8, "eighth");
@@ -147,10 +148,16 @@ class OrderingFailureTest {
             cluster.submitEnvelope(index, seventh);
             cluster.submitEnvelope(index, eighth);
         }
+        // Honest validators omit what is final, so a liar takes the copies to the ledger.
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        UnitMessage replay = liar.signUnit(cluster.pauseRounds(), UnitPayload.encode(List.of(seventh, eighth)));
+        liar.network.broadcast(replay);
+        cluster.resumeRounds();
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
 
-        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(10)))
-                .hasSize(entryCount);
-        assertThat(carriers).hasSize(4);
+        assertThat(ScriptedCluster.listEntries(blocks)).hasSize(entryCount);
+        assertThat(ScriptedCluster.findOrderingHeight(blocks, replay)).isPositive();
+        assertThat(carriers).containsExactly(3);
         assertPositionEverywhere(cluster, 8, 7);
         assertPositionEverywhere(cluster, 7, 8);
     }

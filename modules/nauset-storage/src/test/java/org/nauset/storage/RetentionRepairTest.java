@@ -9,19 +9,27 @@ import org.junit.jupiter.api.Test;
 class RetentionRepairTest extends StoreTestBase {
     private static final int ROUND_COUNT = 200;
 
-    /** Most segments then end within a round, and hold payloads of a block in the next one. */
-    private static final StoreSettings SETTINGS = TestStore.SETTINGS.withSegmentBytes(3500);
-
     @Test
     void findsEveryEntryAfterReleasedSegmentsReturn() throws IOException {
-        openStore(SETTINGS);
+        long fetchedCount = 0;
+        // Only with some of these sizes does a released segment hold a payload of a block in a retained one.
+        for (int segmentBytes = 5000; segmentBytes < 9000; segmentBytes += 700) {
+            dataDisk = createDisk("data-" + segmentBytes);
+            fetchedCount += loseRetentionRecord(TestStore.SETTINGS.withSegmentBytes(segmentBytes));
+        }
+        assertThat(fetchedCount).isPositive();
+    }
+
+    /** Returns the number of blocks that had to be fetched afterwards. */
+    private long loseRetentionRecord(StoreSettings settings) throws IOException {
+        openStore(settings);
         fixture.runRounds(1, ROUND_COUNT);
         closeStore();
-        TestDisk beforeRetention = createDisk("before-retention");
+        TestDisk beforeRetention = createDisk("before-retention-" + settings.segmentBytes());
         dataDisk.copyFilesTo(beforeRetention, "");
         String preparedSegment = dataDisk.listNames(".log").getLast();
 
-        openStore(SETTINGS.withRetention(1, null));
+        openStore(settings.withRetention(1, null));
         fixture.runRounds(ROUND_COUNT + 1, ROUND_COUNT + 3);
         assertThat(fixture.getArchive().getFirstRetainedHeight()).isGreaterThan(50);
 
@@ -32,7 +40,7 @@ class RetentionRepairTest extends StoreTestBase {
                 dataDisk.deleteFile(name);
             }
         }
-        openStore(SETTINGS);
+        openStore(settings);
         fixture.advanceTime(100);
         closeStore();
 
@@ -43,12 +51,13 @@ class RetentionRepairTest extends StoreTestBase {
                 dataDisk.deleteFile(name);
             }
         }
-        openStore(SETTINGS);
+        openStore(settings);
 
         assertThat(fixture.getArchive().getFirstRetainedHeight()).isEqualTo(1);
         // The block whose payloads were released when its index was rebuilt counts as missing, not as stored without
         // entries.
-        assertThat(fixture.backfillGaps().countValues()).isEqualTo(1);
+        long fetchedCount = fixture.backfillGaps().countValues();
         fixture.assertStored(1, ROUND_COUNT);
+        return fetchedCount;
     }
 }

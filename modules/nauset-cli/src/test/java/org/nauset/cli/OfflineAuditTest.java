@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.client.receipt.ReceiptJson;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,19 @@ class OfflineAuditTest {
                 .map(line ->
                         line.get("problem").asText() + " " + line.get("first_height") + "-" + line.get("last_height"))
                 .containsExactly("gap 1-1", "gap 4-5", "invalid_block 8-8", "broken_chain 12-12");
+    }
+
+    @Test
+    void provesOnlyAStoredEntryWithAValidCheckpoint() throws Exception {
+        CertifiedBlock block = CHAIN.get(1);
+        Checkpoint invalidCheckpoint = new Checkpoint(block.getHeader(), CHAIN.getFirst().checkpoint().signature());
+        Path data = writeLog("data", List.of(CHAIN.getFirst(), new CertifiedBlock(invalidCheckpoint, block.batch(), block.entries(), block.tree())));
+
+        assertThat(runCommand("audit", "receipt", data, "--position=0").assertSuccess().output())
+                .isEqualTo(ReceiptJson.formatReceipt(CHAIN.getFirst().createReceipt(0)) + "\n");
+        runCommand("audit", "receipt", data, "--position=1").assertFailure("signature at height=2 is invalid");
+        runCommand("audit", "receipt", data, "--position=3").assertFailure("no stored entry has position=3");
+        runCommand("audit", "receipt", data, "--sequence=0").assertFailure("--gateway and --sequence");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.consensus.port.LongRanges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,18 +64,27 @@ class StoredFormatTest {
 
     @BeforeEach
     void copyDataDirectory() throws IOException {
-        dataDirectory = Files.createDirectory(directory.resolve("data"));
-        try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY.resolve("data"))) {
+        dataDirectory = copyDirectory(FIXTURE_DIRECTORY.resolve("data"), directory);
+    }
+
+    /** Copies the files of source to a new directory of the same name in targetParent, and returns that. */
+    static Path copyDirectory(Path source, Path targetParent) throws IOException {
+        Path target = Files.createDirectory(targetParent.resolve(source.getFileName()));
+        try (Stream<Path> files = Files.list(source)) {
             for (Path file : files.toList()) {
-                Files.copy(file, dataDirectory.resolve(file.getFileName()));
+                Files.copy(file, target.resolve(file.getFileName()));
             }
         }
+        return target;
     }
 
     @AfterEach
     void checkNoDamageWasFound() {
         assertThat(executors.fatalErrors).isEmpty();
-        assertThat(dataDirectory).isDirectoryNotContaining("glob:**.{damaged,quarantine}");
+        try (LogStore store = openStore()) {
+            assertThat(store.getSafetyRecords()).containsKey(SigningState.RECORD_KEY);
+            assertThat(store.getHistoryGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
+        }
     }
 
     @Test

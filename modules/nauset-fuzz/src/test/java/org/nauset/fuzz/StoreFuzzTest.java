@@ -130,7 +130,7 @@ class StoreFuzzTest {
                 case VALID_CHECKSUM ->
                     writeValidRecords(
                             file,
-                            LogDirectory.read(disk, TestLedger.GENESIS, 0).files(),
+                            LogDirectory.readRoot(disk, TestLedger.GENESIS, 0).files(),
                             fileKind,
                             number,
                             Bytes.wrap(content));

@@ -102,28 +102,28 @@ public final class LogReader {
     }
 
     private void addDirectory(StoreSettings settings, Disk disk, List<Disk> allDisks) throws IOException {
-        LogDirectory root = LogDirectory.read(disk, settings.genesis(), StoreFiles.ANY_VALIDATOR);
-        FileListing listing = FileListing.listTree(disk);
-        boolean isArchive = !listing.getNumbers(FileKind.ARCHIVE_MARKER)
-                .unite(listing.getNumbers(FileKind.BLOCKS))
-                .isEmpty();
+        LogDirectory root = LogDirectory.readTree(disk, settings.genesis());
+        boolean isArchive = addBlockFiles(settings, root) || !root.listing().getNumbers(FileKind.ARCHIVE_MARKER).isEmpty();
         if (isArchive) {
             firstExpectedHeight = 1;
-            // An archive comes first, because it holds most of the history.
-            directories.addFirst(OfflineDirectory.openBlockFiles(
-                    StoreFiles.createForBlockFiles(disk, settings), settings.fileBlockCount()));
         }
         if (!root.getSegments().isEmpty()) {
-            addSegments(root, listing.getNumbers(FileKind.SEGMENT), listPayloadSources(settings.genesis(), allDisks));
-            directories.add(
-                    OfflineDirectory.openBlockFiles(root.createHistoryFiles(settings), settings.fileBlockCount()));
+            addSegments(root, listPayloadSources(settings.genesis(), allDisks));
+            addBlockFiles(settings, LogDirectory.readTree(root.createHistoryFiles(settings).getDisk(), settings.genesis()));
         } else if (!isArchive) {
             throw new IOException("no log found; expected a data or archive directory");
         }
     }
 
-    private void addSegments(LogDirectory root, LongRanges numbers, List<OfflineDirectory> payloadSources)
-            throws IOException {
+    /** Returns false if there are none. They are searched first, because an archive holds most of the history. */
+    private boolean addBlockFiles(StoreSettings settings, LogDirectory root) {
+        LongRanges numbers = root.listing().getNumbers(FileKind.BLOCKS);
+        directories.addFirst(OfflineDirectory.openBlockFiles(StoreFiles.createForBlockFiles(root.files().getDisk(), settings), numbers, settings.fileBlockCount()));
+        return !numbers.isEmpty();
+    }
+
+    private void addSegments(LogDirectory root, List<OfflineDirectory> payloadSources) throws IOException {
+        LongRanges numbers = root.getSegments();
         LogTail tail = LogTail.findTail(root);
         OfflineDirectory segments = OfflineDirectory.openSegments(
                 root.files(), numbers.intersect(LongRanges.of(0, tail.getLastSegment())), payloadSources);
@@ -142,7 +142,7 @@ public final class LogReader {
     private static List<OfflineDirectory> listPayloadSources(Genesis genesis, List<Disk> disks) throws IOException {
         List<OfflineDirectory> sources = new ArrayList<>();
         for (Disk disk : disks) {
-            LogDirectory root = LogDirectory.read(disk, genesis, StoreFiles.ANY_VALIDATOR);
+            LogDirectory root = LogDirectory.readRoot(disk, genesis, StoreFiles.ANY_VALIDATOR);
             sources.add(OfflineDirectory.openSegments(root.files(), root.getSegments(), List.of()));
         }
         return sources;

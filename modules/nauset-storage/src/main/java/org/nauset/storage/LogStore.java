@@ -93,7 +93,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         this.tasks = tasks;
         this.lock = lock;
         LogDirectory directory =
-                LogDirectory.read(new SpaceCheckedDisk(disk), settings.genesis(), settings.validatorIndex());
+                LogDirectory.readEnds(new SpaceCheckedDisk(disk), settings.genesis(), settings.validatorIndex());
         files = directory.files();
         IntegrityTracker integrity = new IntegrityTracker(disk);
         logBlocks = new LogBlocks(files, integrity::recordLoss);

@@ -28,7 +28,7 @@ final class StoreBenchmark {
     private final long entryCount;
 
     private StoreBenchmark(Path directory, int roundCount, long segmentBytes) {
-        settings = StoreSettings.createDefaults(TestLedger.GENESIS, 0).withSegmentBytes(segmentBytes);
+        settings = StoreSettings.createDefaults(TestLedger.GENESIS, 0).withSegmentBytes(segmentBytes).withScrub(StoreSettings.DEFAULT_SCRUB_BYTES_PER_SECOND, Integer.MAX_VALUE);
         this.directory = directory;
         this.roundCount = roundCount;
         entryCount = ledger.getBlock(roundCount).getHeader().getEndPosition();
@@ -101,11 +101,15 @@ final class StoreBenchmark {
         printResult("lookup_us", (System.nanoTime() - startNanos) / 1e3 / lookupCount);
     }
 
-    /** Times the index executor alone: postings, cache, index files and segment creation. */
+    /** Times the index executor (postings, cache, index files and segment creation), the archiver and the scrub. */
     private void measureIndexing() {
-        try (TestStore fixture = new TestStore(new LocalDisk(directory.resolve("indexing")), settings)) {
+        StoreSettings archiving = settings.withRetention(StoreSettings.UNLIMITED_RETENTION, new LocalDisk(directory.resolve("archive")))
+                .withScrub(settings.scrubBytesPerSecond(), 100L * roundCount);
+        LogStore.initializeArchive(archiving);
+        try (TestStore fixture = new TestStore(new LocalDisk(directory.resolve("indexing")), archiving)) {
             ManualExecutors executors = fixture.getExecutors();
             long indexNanos = 0;
+ long archiveNanos = 0;
             for (long height = 1; height <= roundCount; height++) {
                 ledger.appendRounds(fixture.getStore(), height, height);
                 List.of(executors.writeTasks, executors.syncTasks, executors.callbacks)
@@ -114,15 +118,24 @@ final class StoreBenchmark {
                 CertifiedBlock.verifyEntries(
                         ledger.getBlock(height).getHeader(),
                         ledger.getBlock(height).entries());
-                long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-                ManualExecutors.runQueue(executors.indexTasks);
-                indexNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+                indexNanos += measureCpuNanos(() -> ManualExecutors.runQueue(executors.indexTasks));
+                fixture.startMaintenance();
+                archiveNanos += measureCpuNanos(() -> ManualExecutors.runQueue(executors.archiveTasks));
+                ManualExecutors.runQueue(executors.historyTasks);
             }
             printResult("index_cpu_ns_per_entry", (double) indexNanos / entryCount);
+            printResult("archive_cpu_ns_per_entry", (double) archiveNanos / entryCount);
+            printResult("scrub_cpu_ms_per_second", measureCpuNanos(() -> fixture.advanceTime(10_000)) / 1e7);
         }
     }
 
-    private static void printResult(String name, double value) {
+    private static long measureCpuNanos(Runnable work) {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        work.run();
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    }
+
+    static void printResult(String name, double value) {
         System.out.printf(Locale.ROOT, "%s=%.2f%n", name, value);
     }
 }

@@ -35,15 +35,6 @@ public record FileListing(
         return parseNames(disk.listFiles(formatSubdirectory(subdirectory)));
     }
 
-    /** The root and every subdirectory. The cost grows with the history, so only offline readers use it. */
-    public static FileListing listTree(Disk disk) throws IOException {
-        FileListing listing = listRoot(disk);
-        for (long subdirectory : listing.subdirectories) {
-            listing = listing.addFiles(listSubdirectory(disk, subdirectory));
-        }
-        return listing;
-    }
-
     static String formatSubdirectory(long subdirectory) {
         return Strings.padStart(Long.toString(subdirectory), 8, '0');
     }

@@ -1,5 +1,6 @@
 package org.nauset.storage.file;
 
+import java.util.Iterator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,27 +13,30 @@ import org.nauset.storage.disk.SubdirectoryDisk;
 /**
  * A directory of segments. The first 10,000, and all that format 1 wrote, lie in its root; later ones in subdirectories.
  *
- * @param listing covers the root, the oldest subdirectory and the newest two
+ * @param listing covers the root, and the subdirectories that the factory method names
  */
 public record LogDirectory(StoreFiles files, FileListing listing) {
     /** The newest subdirectory may hold only a prepared segment. */
     private static final int NEWEST_SUBDIRECTORY_COUNT = 2;
 
-    public static LogDirectory read(Disk disk, Genesis genesis, int validatorIndex) throws IOException {
-        FileListing listing = FileListing.listRoot(disk);
-        long firstNestedNumber = Math.max(
-                FileListing.NUMBERS_PER_SUBDIRECTORY,
-                listing.getNumbers(FileKind.SEGMENT).getLast() + 1);
-        List<Long> subdirectories =
-                listing.subdirectories().streamValues().boxed().toList();
-        List<FileListing> nestedListings = listSubdirectories(disk, subdirectories, 1);
-        nestedListings.addAll(listSubdirectories(disk, subdirectories.reversed(), NEWEST_SUBDIRECTORY_COUNT));
-        for (FileListing nested : nestedListings) {
-            firstNestedNumber = Math.min(
-                    firstNestedNumber, nested.getNumbers(FileKind.SEGMENT).getFirst());
-            listing = listing.addFiles(nested);
-        }
-        return new LogDirectory(StoreFiles.createForLog(disk, genesis, validatorIndex, firstNestedNumber), listing);
+    /** Lists no subdirectory, which suffices for format 1. */
+    public static LogDirectory readRoot(Disk disk, Genesis genesis, int validatorIndex) throws IOException {
+        FileListing root = FileListing.listRoot(disk);
+        long firstNestedNumber = Math.max(FileListing.NUMBERS_PER_SUBDIRECTORY, root.getNumbers(FileKind.SEGMENT).getLast() + 1);
+        return new LogDirectory(StoreFiles.createForLog(disk, genesis, validatorIndex, firstNestedNumber), root);
+    }
+
+    /** Lists the oldest subdirectory and the newest two. */
+    public static LogDirectory readEnds(Disk disk, Genesis genesis, int validatorIndex) throws IOException {
+        LogDirectory root = readRoot(disk, genesis, validatorIndex);
+        List<Long> subdirectories = root.listing.subdirectories().streamValues().boxed().toList();
+        return root.addSubdirectories(subdirectories, 1).addSubdirectories(subdirectories.reversed(), NEWEST_SUBDIRECTORY_COUNT);
+    }
+
+    /** Lists every subdirectory, of any validator. The cost grows with the history, so only offline readers use it. */
+    public static LogDirectory readTree(Disk disk, Genesis genesis) throws IOException {
+        LogDirectory root = readRoot(disk, genesis, StoreFiles.ANY_VALIDATOR);
+        return root.addSubdirectories(root.listing.subdirectories(), Integer.MAX_VALUE);
     }
 
     /** The block files of backfilled and repaired blocks. */
@@ -44,16 +48,20 @@ public record LogDirectory(StoreFiles files, FileListing listing) {
         return listing.getNumbers(FileKind.SEGMENT);
     }
 
-    /** Lists the first maxCount of subdirectories that hold a segment. */
-    private static List<FileListing> listSubdirectories(Disk disk, List<Long> subdirectories, int maxCount)
-            throws IOException {
-        List<FileListing> listings = new ArrayList<>();
-        for (int index = 0; index < subdirectories.size() && listings.size() < maxCount; index++) {
-            FileListing listing = FileListing.listSubdirectory(disk, subdirectories.get(index));
-            if (!listing.getNumbers(FileKind.SEGMENT).isEmpty()) {
-                listings.add(listing);
+    /** Lists subdirectories until maxCount of them have held a segment. */
+    private LogDirectory addSubdirectories(Iterable<Long> subdirectories, int maxCount) throws IOException {
+        StoreFiles nestedFiles = files;
+        FileListing combined = listing;
+        int remainingCount = maxCount;
+        for (Iterator<Long> remaining = subdirectories.iterator(); remainingCount > 0 && remaining.hasNext(); ) {
+            FileListing nested = FileListing.listSubdirectory(files.getDisk(), remaining.next());
+            combined = combined.addFiles(nested);
+            LongRanges segments = nested.getNumbers(FileKind.SEGMENT);
+            if (!segments.isEmpty()) {
+                nestedFiles = nestedFiles.withNestedNumber(segments.getFirst());
+                remainingCount--;
             }
         }
-        return listings;
+        return new LogDirectory(nestedFiles, combined);
     }
 }

@@ -260,7 +260,7 @@ public final class Archive {
     }
 
     private Mount openMount() throws IOException {
-        LogDirectory root = LogDirectory.read(files.getDisk(), context.settings.genesis(), StoreFiles.ANY_VALIDATOR);
+        LogDirectory root = LogDirectory.readRoot(files.getDisk(), context.settings.genesis(), StoreFiles.ANY_VALIDATOR);
         if (!root.getSegments().isEmpty()) {
             // An archive of format 1 has no marker. Opening a segment rejects that of another cluster.
             root.files()

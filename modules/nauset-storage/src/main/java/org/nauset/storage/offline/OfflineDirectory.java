@@ -79,9 +79,8 @@ public final class OfflineDirectory {
         return new OfflineDirectory(files, numbers, payloadSources, 0);
     }
 
-    public static OfflineDirectory openBlockFiles(StoreFiles files, int fileBlockCount) throws IOException {
-        FileListing listing = FileListing.listTree(files.getDisk());
-        return new OfflineDirectory(files, listing.getNumbers(FileKind.BLOCKS), List.of(), fileBlockCount);
+    public static OfflineDirectory openBlockFiles(StoreFiles files, LongRanges numbers, int fileBlockCount) {
+        return new OfflineDirectory(files, numbers, List.of(), fileBlockCount);
     }
 
     public Disk getDisk() {

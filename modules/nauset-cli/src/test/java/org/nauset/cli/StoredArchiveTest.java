@@ -1,0 +1,102 @@
+package org.nauset.cli;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import java.nio.file.Files;
+import org.nauset.protocol.file.GenesisFile;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.nauset.storage.disk.LocalDisk;
+import org.nauset.consensus.port.LongRanges;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.nauset.consensus.recovery.SigningState;
+import org.nauset.storage.StoreSettings;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.nauset.storage.TestStore;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The data and archive directories that release 0.1.0 wrote with scripts/generate-archive-fixture. */
+class StoredArchiveTest {
+    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/archive-1").toAbsolutePath();
+    private static final Path GENESIS_FILE = FIXTURE_DIRECTORY.resolve("genesis.json");
+
+    @TempDir
+    Path directory;
+
+    private Path dataDirectory;
+    private Path archiveDirectory;
+
+    @BeforeEach
+    void copyDirectories() throws IOException {
+        dataDirectory = StoredFormatTest.copyDirectory(FIXTURE_DIRECTORY.resolve("data"), directory);
+        archiveDirectory = StoredFormatTest.copyDirectory(FIXTURE_DIRECTORY.resolve("archive"), directory);
+    }
+
+    @Test
+    void auditsAndProvesEntriesWithoutConversion() throws Exception {
+        assertAuditMatchesTheRelease();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void convertsEveryBlockAndServesEveryEntry(boolean wasArchivingInterrupted) throws Exception {
+        if (wasArchivingInterrupted) {
+            Path lastSegment = listFormat1Files().getLast();
+            Files.move(lastSegment, dataDirectory.resolve(lastSegment.getFileName()));
+        }
+        List<Path> format1Files = listFormat1Files();
+        long entryCount = readFixtureJson("audit.json").get("entry_count").asLong();
+        Digest gatewayId = Digest.decode(Bytes.parseHex(readFixtureJson("receipt.json").get("gateway").asText()));
+        StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0).withRetention(1, new LocalDisk(archiveDirectory));
+
+        try (TestStore fixture = new TestStore(new LocalDisk(dataDirectory), settings)) {
+            long firstLogHeight = fixture.getArchive().getLogHeights().getFirst();
+            fixture.getStore().setFloor(1, Long.MAX_VALUE);
+            fixture.advanceTime(1000);
+
+            assertThat(fixture.getStore().getSafetyRecords()).containsKey(SigningState.RECORD_KEY);
+            assertThat(fixture.getStore().getHistoryGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
+            assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(firstLogHeight);
+            for (long sequence = 0; sequence < entryCount; sequence++) {
+                assertThat(fixture.getArchive().findPositionBySequence(gatewayId, sequence)).isNotNegative();
+            }
+        }
+
+        for (Path file : format1Files) {
+            Files.delete(file);
+        }
+        assertAuditMatchesTheRelease();
+    }
+
+    private void assertAuditMatchesTheRelease() throws Exception {
+        assertThat(runAudit("verify")).isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("audit.json")));
+        String gatewayId = readFixtureJson("receipt.json").get("gateway").asText();
+        Path payloadFile = directory.resolve("payload");
+        assertThat(runAudit("receipt", "--gateway", gatewayId, "--sequence", 0, "--payload-output", payloadFile))
+                .isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("receipt.json")));
+        assertThat(payloadFile).hasContent("0".repeat(2000));
+    }
+
+    private String runAudit(Object... options) throws Exception {
+        List<Object> arguments = new ArrayList<>(List.of("audit", "--genesis", GENESIS_FILE, dataDirectory, archiveDirectory));
+        arguments.addAll(1, List.of(options));
+        return CommandResult.runCommand(directory, "", arguments.toArray()).assertSuccess().output();
+    }
+
+    private List<Path> listFormat1Files() throws IOException {
+        try (Stream<Path> files = Files.list(archiveDirectory)) {
+            return files.filter(file -> file.toString().matches(".*\\.(log|index)")).sorted().toList();
+        }
+    }
+
+    private static JsonNode readFixtureJson(String name) throws IOException {
+        return new ObjectMapper().readTree(FIXTURE_DIRECTORY.resolve(name).toFile());
+    }
+}

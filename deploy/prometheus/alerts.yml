@@ -44,12 +44,68 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses submissions for lack of disk space"
 
+      - alert: NausetDiskFull
+        expr: nauset_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} signs nothing for lack of disk space"
+
       - alert: NausetDiskFilling
         expr: predict_linear(nauset_disk_free_bytes[30m], 6 * 3600) < 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} will fill its disk within 6 hours"
+
+      # A day averages over the daily load. There is no series while the free space does not shrink.
+      - record: nauset:disk_time_until_full:seconds
+        expr: nauset_disk_free_bytes / (-deriv(nauset_disk_free_bytes[1d]) > 0)
+        labels: {directory: data}
+
+      - record: nauset:disk_time_until_full:seconds
+        expr: nauset_archive_free_bytes / (-deriv((nauset_archive_free_bytes >= 0)[1d:1m]) > 0)
+        labels: {directory: archive}
+
+      - alert: NausetDiskFullWithinAWeek
+        expr: nauset:disk_time_until_full:seconds < 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its {{ $labels.directory }} disk in {{ $value | humanizeDuration }}"
+
+      - alert: NausetArchiveFailing
+        expr: nauset_archive_failing == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its archive, and retention has stopped"
+
+      - alert: NausetArchiveLagging
+        expr: nauset_archive_lag_blocks > 1000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has over 1,000 blocks that are not archived"
+
+      - alert: NausetDamageFound
+        expr: increase(nauset_damaged_blocks_total[1h]) + increase(nauset_read_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had damage or read errors in its {{ $labels.directory }} directory"
+
+      - alert: NausetRepairStalled
+        expr: nauset_unrepaired_blocks > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair blocks in its {{ $labels.directory }} directory"
+
+      - alert: NausetScrubStalled
+        expr: increase(nauset_scrubbed_bytes_total[10m]) + increase(nauset_scrub_passes_total[10m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not scrub its {{ $labels.directory }} directory"
 
       - alert: NausetNotActive
         expr: nauset_phase{phase="active"} == 0

@@ -190,3 +190,92 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: faulty, job: nauset}
             exp_annotations: {summary: faulty uses over 80% of its file descriptors}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_disk_full{job="nauset", instance="faulty"}', values: '1x5'}
+      - {series: 'nauset_disk_full{job="nauset", instance="healthy"}', values: '0x5'}
+    alert_rule_test:
+      - alertname: NausetDiskFull
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty signs nothing for lack of disk space"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_disk_free_bytes{job="nauset", instance="faulty"}', values: '180000-60x130'}
+      - {series: 'nauset_disk_free_bytes{job="nauset", instance="healthy"}', values: '900000-60x130'}
+      - {series: 'nauset_archive_free_bytes{job="nauset", instance="faulty"}', values: '525600-60x130'}
+      - {series: 'nauset_archive_free_bytes{job="nauset", instance="healthy"}', values: '1000x130'}
+    alert_rule_test:
+      - alertname: NausetDiskFullWithinAWeek
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset, directory: data}
+            exp_annotations: {summary: "faulty will fill its data disk in 2d 0h 0m 0s"}
+          - exp_labels: {severity: warning, instance: faulty, job: nauset, directory: archive}
+            exp_annotations: {summary: "faulty will fill its archive disk in 6d 0h 0m 0s"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_archive_failing{job="nauset", instance="faulty"}', values: '1x5'}
+      - {series: 'nauset_archive_failing{job="nauset", instance="healthy"}', values: '1 0x4'}
+    alert_rule_test:
+      - alertname: NausetArchiveFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty cannot use its archive, and retention has stopped"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_archive_lag_blocks{job="nauset", instance="faulty"}', values: '0+1200x30'}
+      - {series: 'nauset_archive_lag_blocks{job="nauset", instance="healthy"}', values: '99x30'}
+    alert_rule_test:
+      - alertname: NausetArchiveLagging
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty has over 1,000 blocks that are not archived"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_damaged_blocks_total{job="nauset", instance="faulty", directory="data"}', values: '0x5 1x5'}
+      - {series: 'nauset_damaged_blocks_total{job="nauset", instance="healthy", directory="data"}', values: '3x11'}
+      - {series: 'nauset_read_errors_total{job="nauset", instance="faulty", directory="data"}', values: '0x11'}
+      - {series: 'nauset_read_errors_total{job="nauset", instance="healthy", directory="data"}', values: '0x11'}
+      - {series: 'nauset_damaged_blocks_total{job="nauset", instance="faulty", directory="archive"}', values: '0x11'}
+      - {series: 'nauset_read_errors_total{job="nauset", instance="faulty", directory="archive"}', values: '0x5 1x5'}
+    alert_rule_test:
+      - alertname: NausetDamageFound
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset, directory: data}
+            exp_annotations: {summary: "faulty has had damage or read errors in its data directory"}
+          - exp_labels: {severity: warning, instance: faulty, job: nauset, directory: archive}
+            exp_annotations: {summary: "faulty has had damage or read errors in its archive directory"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_unrepaired_blocks{job="nauset", instance="faulty", directory="archive"}', values: '1x15'}
+      - {series: 'nauset_unrepaired_blocks{job="nauset", instance="healthy", directory="archive"}', values: '1 0x14'}
+    alert_rule_test:
+      - alertname: NausetRepairStalled
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty, job: nauset, directory: archive}
+            exp_annotations: {summary: "faulty cannot repair blocks in its archive directory"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_scrubbed_bytes_total{job="nauset", instance="faulty", directory="data"}', values: '500x30'}
+      - {series: 'nauset_scrubbed_bytes_total{job="nauset", instance="healthy", directory="data"}', values: '0+500x30'}
+      - {series: 'nauset_scrub_passes_total{job="nauset", instance="faulty", directory="data"}', values: '1x30'}
+      - {series: 'nauset_scrub_passes_total{job="nauset", instance="healthy", directory="data"}', values: '1x30'}
+    alert_rule_test:
+      - alertname: NausetScrubStalled
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset, directory: data}
+            exp_annotations: {summary: "faulty does not scrub its data directory"}

@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.client.receipt.ReceiptJson;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
@@ -75,10 +75,17 @@ class OfflineAuditTest {
     @Test
     void provesOnlyAStoredEntryWithAValidCheckpoint() throws Exception {
         CertifiedBlock block = CHAIN.get(1);
-        Checkpoint invalidCheckpoint = new Checkpoint(block.getHeader(), CHAIN.getFirst().checkpoint().signature());
-        Path data = writeLog("data", List.of(CHAIN.getFirst(), new CertifiedBlock(invalidCheckpoint, block.batch(), block.entries(), block.tree())));
+        Checkpoint invalidCheckpoint =
+                new Checkpoint(block.getHeader(), CHAIN.getFirst().checkpoint().signature());
+        Path data = writeLog(
+                "data",
+                List.of(
+                        CHAIN.getFirst(),
+                        new CertifiedBlock(invalidCheckpoint, block.batch(), block.entries(), block.tree())));
 
-        assertThat(runCommand("audit", "receipt", data, "--position=0").assertSuccess().output())
+        assertThat(runCommand("audit", "receipt", data, "--position=0")
+                        .assertSuccess()
+                        .output())
                 .isEqualTo(ReceiptJson.formatReceipt(CHAIN.getFirst().createReceipt(0)) + "\n");
         runCommand("audit", "receipt", data, "--position=1").assertFailure("signature at height=2 is invalid");
         runCommand("audit", "receipt", data, "--position=3").assertFailure("no stored entry has position=3");

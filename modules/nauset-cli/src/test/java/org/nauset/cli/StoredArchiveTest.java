@@ -1,30 +1,33 @@
 package org.nauset.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import java.nio.file.Files;
 import org.nauset.protocol.file.GenesisFile;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import org.nauset.storage.disk.LocalDisk;
-import org.nauset.consensus.port.LongRanges;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.nauset.consensus.recovery.SigningState;
 import org.nauset.storage.StoreSettings;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import org.nauset.storage.TestStore;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.nauset.storage.disk.LocalDisk;
+
 /** The data and archive directories that release 0.1.0 wrote with scripts/generate-archive-fixture. */
 class StoredArchiveTest {
-    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/archive-1").toAbsolutePath();
+    private static final Path FIXTURE_DIRECTORY =
+            Path.of("src/test/fixtures/archive-1").toAbsolutePath();
     private static final Path GENESIS_FILE = FIXTURE_DIRECTORY.resolve("genesis.json");
 
     @TempDir
@@ -42,6 +45,20 @@ class StoredArchiveTest {
     @Test
     void auditsAndProvesEntriesWithoutConversion() throws Exception {
         assertAuditMatchesTheRelease();
+
+        Path payloadFile = directory.resolve("payload");
+        Object[] arguments = {
+            "receipt",
+            "verify",
+            "--genesis",
+            GENESIS_FILE,
+            "--payload",
+            payloadFile,
+            FIXTURE_DIRECTORY.resolve("receipt.json")
+        };
+        CommandResult.runCommand(directory, "", arguments).assertSuccess();
+        Files.writeString(payloadFile, "another payment");
+        CommandResult.runCommand(directory, "", arguments).assertFailure("payload_digest=");
     }
 
     @ParameterizedTest
@@ -53,8 +70,10 @@ class StoredArchiveTest {
         }
         List<Path> format1Files = listFormat1Files();
         long entryCount = readFixtureJson("audit.json").get("entry_count").asLong();
-        Digest gatewayId = Digest.decode(Bytes.parseHex(readFixtureJson("receipt.json").get("gateway").asText()));
-        StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0).withRetention(1, new LocalDisk(archiveDirectory));
+        Digest gatewayId = Digest.decode(
+                Bytes.parseHex(readFixtureJson("receipt.json").get("gateway").asText()));
+        StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0)
+                .withRetention(1, new LocalDisk(archiveDirectory));
 
         try (TestStore fixture = new TestStore(new LocalDisk(dataDirectory), settings)) {
             long firstLogHeight = fixture.getArchive().getLogHeights().getFirst();
@@ -65,7 +84,8 @@ class StoredArchiveTest {
             assertThat(fixture.getStore().getHistoryGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
             assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(firstLogHeight);
             for (long sequence = 0; sequence < entryCount; sequence++) {
-                assertThat(fixture.getArchive().findPositionBySequence(gatewayId, sequence)).isNotNegative();
+                assertThat(fixture.getArchive().findPositionBySequence(gatewayId, sequence))
+                        .isNotNegative();
             }
         }
 
@@ -85,14 +105,19 @@ class StoredArchiveTest {
     }
 
     private String runAudit(Object... options) throws Exception {
-        List<Object> arguments = new ArrayList<>(List.of("audit", "--genesis", GENESIS_FILE, dataDirectory, archiveDirectory));
+        List<Object> arguments =
+                new ArrayList<>(List.of("audit", "--genesis", GENESIS_FILE, dataDirectory, archiveDirectory));
         arguments.addAll(1, List.of(options));
-        return CommandResult.runCommand(directory, "", arguments.toArray()).assertSuccess().output();
+        return CommandResult.runCommand(directory, "", arguments.toArray())
+                .assertSuccess()
+                .output();
     }
 
     private List<Path> listFormat1Files() throws IOException {
         try (Stream<Path> files = Files.list(archiveDirectory)) {
-            return files.filter(file -> file.toString().matches(".*\\.(log|index)")).sorted().toList();
+            return files.filter(file -> file.toString().matches(".*\\.(log|index)"))
+                    .sorted()
+                    .toList();
         }
     }
 

@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.consensus.port.LongRanges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;

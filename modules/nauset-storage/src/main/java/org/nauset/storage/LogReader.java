@@ -17,7 +17,6 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.FileKind;
-import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.index.EntryKey;
@@ -103,13 +102,16 @@ public final class LogReader {
 
     private void addDirectory(StoreSettings settings, Disk disk, List<Disk> allDisks) throws IOException {
         LogDirectory root = LogDirectory.readTree(disk, settings.genesis());
-        boolean isArchive = addBlockFiles(settings, root) || !root.listing().getNumbers(FileKind.ARCHIVE_MARKER).isEmpty();
+        boolean isArchive = addBlockFiles(settings, root)
+                || !root.listing().getNumbers(FileKind.ARCHIVE_MARKER).isEmpty();
         if (isArchive) {
             firstExpectedHeight = 1;
         }
         if (!root.getSegments().isEmpty()) {
             addSegments(root, listPayloadSources(settings.genesis(), allDisks));
-            addBlockFiles(settings, LogDirectory.readTree(root.createHistoryFiles(settings).getDisk(), settings.genesis()));
+            addBlockFiles(
+                    settings,
+                    LogDirectory.readTree(root.createHistoryFiles(settings).getDisk(), settings.genesis()));
         } else if (!isArchive) {
             throw new IOException("no log found; expected a data or archive directory");
         }
@@ -118,7 +120,8 @@ public final class LogReader {
     /** Returns false if there are none. They are searched first, because an archive holds most of the history. */
     private boolean addBlockFiles(StoreSettings settings, LogDirectory root) {
         LongRanges numbers = root.listing().getNumbers(FileKind.BLOCKS);
-        directories.addFirst(OfflineDirectory.openBlockFiles(StoreFiles.createForBlockFiles(root.files().getDisk(), settings), numbers, settings.fileBlockCount()));
+        directories.addFirst(OfflineDirectory.openBlockFiles(
+                StoreFiles.createForBlockFiles(root.files().getDisk(), settings), numbers, settings.fileBlockCount()));
         return !numbers.isEmpty();
     }
 

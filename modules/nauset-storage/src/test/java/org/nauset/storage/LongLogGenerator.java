@@ -1,37 +1,38 @@
 package org.nauset.storage;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.nauset.consensus.port.BlockArchive;
-import org.nauset.storage.log.BlockRecords.BlockContent;
-import org.nauset.storage.index.BlockIndex;
-import org.nauset.storage.log.BlockRecords;
-import org.nauset.storage.log.BlockRow;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
-import org.nauset.protocol.block.Entry;
+import org.nauset.storage.disk.ForwardingDisk;
+import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileBuilder;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.FileListing;
-import org.nauset.storage.log.FileTable;
-import java.nio.file.Files;
-import org.nauset.storage.disk.ForwardingDisk;
-import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.file.GenesisFile;
-import java.io.IOException;
-import java.util.List;
-import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.LogDirectory;
-import org.nauset.storage.log.LogState;
-import org.nauset.consensus.port.LongRanges;
-import java.util.stream.LongStream;
-import org.nauset.storage.index.MemoryRun;
-import java.nio.file.Path;
-import java.util.Random;
 import org.nauset.storage.file.RecordType;
-import org.nauset.storage.log.SegmentFormat;
 import org.nauset.storage.file.StoreFiles;
-import java.io.UncheckedIOException;
+import org.nauset.storage.index.BlockIndex;
+import org.nauset.storage.index.MemoryRun;
+import org.nauset.storage.log.BlockRecords;
+import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.log.BlockRow;
+import org.nauset.storage.log.FileTable;
+import org.nauset.storage.log.LogState;
+import org.nauset.storage.log.SegmentFormat;
+
 /**
  * Spreads the blocks of a short log over many segments, each with one block, its index and the summaries, and times the
  * result. The arguments are the genesis file, validator 0's data directory, a new directory and the segment count.
@@ -55,9 +56,14 @@ final class LongLogGenerator {
         Disk disk = new TestDisk(Files.createDirectory(Path.of(arguments[2])));
         LongLogGenerator generator = new LongLogGenerator(
                 LogDirectory.readRoot(disk, genesis, 0).files(),
-                reader.readStoredHeights().streamValues().mapToObj(reader::readBlock).toList(),
+                reader.readStoredHeights()
+                        .streamValues()
+                        .mapToObj(reader::readBlock)
+                        .toList(),
                 Long.parseLong(arguments[3]));
-        LongStream.rangeClosed(0, generator.segmentCount / FileListing.NUMBERS_PER_SUBDIRECTORY).parallel().forEach(generator::writeSubdirectory);
+        LongStream.rangeClosed(0, generator.segmentCount / FileListing.NUMBERS_PER_SUBDIRECTORY)
+                .parallel()
+                .forEach(generator::writeSubdirectory);
         generator.writeOpenSegment();
         try (TestStore fixture = new TestStore(disk, StoreSettings.createDefaults(genesis, 0))) {
             // This writes the summaries that span subdirectories.
@@ -70,9 +76,12 @@ final class LongLogGenerator {
     }
 
     private void writeSubdirectory(long subdirectory) {
-        LongRanges numbers = LongRanges.of(subdirectory).expandValues(FileListing.NUMBERS_PER_SUBDIRECTORY).intersect(LongRanges.of(1, segmentCount));
+        LongRanges numbers = LongRanges.of(subdirectory)
+                .expandValues(FileListing.NUMBERS_PER_SUBDIRECTORY)
+                .intersect(LongRanges.of(1, segmentCount));
         String firstPath = files.formatPath(FileKind.SEGMENT, numbers.getFirst());
-        StoreFiles directFiles = files.withDisk(new DirectDisk(files.getDisk(), firstPath.substring(0, firstPath.indexOf('/') + 1)));
+        StoreFiles directFiles =
+                files.withDisk(new DirectDisk(files.getDisk(), firstPath.substring(0, firstPath.indexOf('/') + 1)));
         BlockIndex index = new BlockIndex(directFiles, () -> {}, _ -> {});
         try {
             index.loadFiles((_, _) -> LongRanges.EMPTY, numbers.getFirst(), 0);
@@ -88,12 +97,16 @@ final class LongLogGenerator {
     private void writeSegment(BlockIndex index, long number) throws IOException {
         CertifiedBlock block = blocks.get((int) ((number - 1) * blocks.size() / segmentCount));
         FileBuilder builder = startSegment(number);
-        int offset = builder.addRecord(RecordType.WHOLE_BLOCK, writer -> BlockRecords.writeWholeBlock(new BlockContent(block), writer));
+        int offset = builder.addRecord(
+                RecordType.WHOLE_BLOCK, writer -> BlockRecords.writeWholeBlock(new BlockContent(block), writer));
         builder.addRecord(RecordType.SEAL, _ -> {});
         MemoryRun postings = new MemoryRun();
         postings.addEntries(block.entries());
         BlockRow row = BlockRow.create(block.getHeader(), Locations.createLocation(number, offset), List.of());
-        index.putFile(new FileTable(number, builder.getContent().getLength(), 0, List.of(row), false), postings, () -> index.getFiles().publishFile(builder));
+        index.putFile(
+                new FileTable(number, builder.getContent().getLength(), 0, List.of(row), false),
+                postings,
+                () -> index.getFiles().publishFile(builder));
     }
 
     private void writeOpenSegment() throws IOException {
@@ -103,19 +116,27 @@ final class LongLogGenerator {
     private FileBuilder startSegment(long number) {
         FileBuilder builder = files.createBuilder(FileKind.SEGMENT, number);
         builder.addRecord(RecordType.SYNC_POINT, writer -> writer.writeLong(SegmentFormat.FIRST_RECORD_OFFSET));
-        builder.addRecord(RecordType.STATE, LogState.createEmpty(1).withReplayLocation(SegmentFormat.getFirstLocation(number))::write);
+        builder.addRecord(
+                RecordType.STATE,
+                LogState.createEmpty(1).withReplayLocation(SegmentFormat.getFirstLocation(number))::write);
         return builder;
     }
 
     private void measureLookups(BlockArchive archive) {
-        List<Entry> entries = blocks.stream().flatMap(block -> block.entries().stream()).toList();
+        List<Entry> entries =
+                blocks.stream().flatMap(block -> block.entries().stream()).toList();
         long startNanos = System.nanoTime();
-        new Random(1).ints(LOOKUP_COUNT, 0, entries.size()).mapToObj(entries::get).forEach(entry -> {
-            long position = archive.findPositionBySequence(entry.clientId(), entry.sequence());
-            if (!archive.readBlock(archive.findHeight(position)).entries().contains(entry)) {
-                throw new IllegalStateException("position=" + position + "; expected " + entry.position());
-            }
-        });
+        new Random(1)
+                .ints(LOOKUP_COUNT, 0, entries.size())
+                .mapToObj(entries::get)
+                .forEach(entry -> {
+                    long position = archive.findPositionBySequence(entry.clientId(), entry.sequence());
+                    if (!archive.readBlock(archive.findHeight(position))
+                            .entries()
+                            .contains(entry)) {
+                        throw new IllegalStateException("position=" + position + "; expected " + entry.position());
+                    }
+                });
         StoreBenchmark.printResult("lookup_us", (System.nanoTime() - startNanos) / 1e3 / LOOKUP_COUNT);
     }
 

@@ -28,7 +28,9 @@ final class StoreBenchmark {
     private final long entryCount;
 
     private StoreBenchmark(Path directory, int roundCount, long segmentBytes) {
-        settings = StoreSettings.createDefaults(TestLedger.GENESIS, 0).withSegmentBytes(segmentBytes).withScrub(StoreSettings.DEFAULT_SCRUB_BYTES_PER_SECOND, Integer.MAX_VALUE);
+        settings = StoreSettings.createDefaults(TestLedger.GENESIS, 0)
+                .withSegmentBytes(segmentBytes)
+                .withScrub(StoreSettings.DEFAULT_SCRUB_BYTES_PER_SECOND, Integer.MAX_VALUE);
         this.directory = directory;
         this.roundCount = roundCount;
         entryCount = ledger.getBlock(roundCount).getHeader().getEndPosition();
@@ -103,13 +105,14 @@ final class StoreBenchmark {
 
     /** Times the index executor (postings, cache, index files and segment creation), the archiver and the scrub. */
     private void measureIndexing() {
-        StoreSettings archiving = settings.withRetention(StoreSettings.UNLIMITED_RETENTION, new LocalDisk(directory.resolve("archive")))
+        StoreSettings archiving = settings.withRetention(
+                        StoreSettings.UNLIMITED_RETENTION, new LocalDisk(directory.resolve("archive")))
                 .withScrub(settings.scrubBytesPerSecond(), 100L * roundCount);
         LogStore.initializeArchive(archiving);
         try (TestStore fixture = new TestStore(new LocalDisk(directory.resolve("indexing")), archiving)) {
             ManualExecutors executors = fixture.getExecutors();
             long indexNanos = 0;
- long archiveNanos = 0;
+            long archiveNanos = 0;
             for (long height = 1; height <= roundCount; height++) {
                 ledger.appendRounds(fixture.getStore(), height, height);
                 List.of(executors.writeTasks, executors.syncTasks, executors.callbacks)

@@ -1,11 +1,18 @@
 package org.nauset.cli.client;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.nauset.cli.StandardOutput;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.client.receipt.ReceiptVerifier;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.genesis.Genesis;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,14 +26,30 @@ public final class ReceiptCommand {
     void verifyReceipts(
             @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The genesis file.")
                     Path genesisFile,
+            @Option(names = "--payload", paramLabel = "FILE", description = "Every receipt must be for this payload.")
+                    @Nullable
+                    Path payloadFile,
             @Parameters(paramLabel = "RECEIPTS", description = "The output of submit, or - for standard input.")
                     Path receiptsFile)
             throws IOException {
-        ReceiptVerifier verifier = new ReceiptVerifier(GenesisFile.read(genesisFile));
-        long verifiedCount = LineFiles.verifyLines(
-                receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> ReceiptJson.verifyLine(json, verifier));
+        Genesis genesis = GenesisFile.read(genesisFile);
+        ReceiptVerifier verifier = new ReceiptVerifier(genesis);
+        Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile, genesis);
+        long verifiedCount = LineFiles.verifyLines(receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> {
+            Digest provenDigest = ReceiptJson.verifyLine(json, verifier).leaf().payloadDigest();
+            if (payloadDigest != null && !provenDigest.equals(payloadDigest)) {
+                throw new MalformedException(
+                        "payload_digest=" + provenDigest.toHex() + "; expected that of " + payloadFile);
+            }
+        });
         try (StandardOutput output = new StandardOutput()) {
             output.writeJsonLine(new ResultLine(verifiedCount));
         }
+    }
+
+    private static Digest readPayloadDigest(Path file, Genesis genesis) throws IOException {
+        MalformedException.checkRange(
+                "payloadBytes", Files.size(file), 0, genesis.parameters().maxPayloadBytes());
+        return EntryLeaf.computePayloadDigest(Bytes.wrap(Files.readAllBytes(file)));
     }
 }

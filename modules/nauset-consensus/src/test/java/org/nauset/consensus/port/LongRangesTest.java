@@ -1,16 +1,18 @@
 package org.nauset.consensus.port;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.BitSet;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.protocol.encoding.MalformedException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class LongRangesTest {
     private static final int VALUE_COUNT = 24;
 
@@ -33,19 +35,27 @@ class LongRangesTest {
                 assertThat(left.findNext(value)).isEqualTo(expected.nextSetBit(value));
                 assertThat(left.findPrevious(value)).isEqualTo(expected.previousSetBit(value));
                 assertThat(left.findAbsent(value)).isEqualTo(expected.nextClearBit(value));
-                assertThat(left.divideValues(3).contains(value)).isEqualTo(!expected.get(3 * value, 3 * value + 3).isEmpty());
+                assertThat(left.divideValues(3).contains(value))
+                        .isEqualTo(!expected.get(3 * value, 3 * value + 3).isEmpty());
                 assertThat(left.expandValues(3).contains(value)).isEqualTo(expected.get(value / 3));
             }
             ByteWriter writer = new ByteWriter();
             left.write(writer);
-            assertThat(LongRanges.read(new ByteReader(writer.toBytes()), VALUE_COUNT)).isEqualTo(left);
+            assertThat(LongRanges.read(new ByteReader(writer.toBytes()), VALUE_COUNT))
+                    .isEqualTo(left);
         }
     }
 
     @ParameterizedTest
     @CsvSource({"2, 1, 5, 6", "1, 2, 3, 4", "5, 6, 1, 2", "-1, 2, 5, 6"})
     void rejectsEmptyAdjacentUnorderedAndNegativeRanges(long first, long last, long nextFirst, long nextLast) {
-        Bytes encoded = new ByteWriter().writeInt(2).writeLong(first).writeLong(last).writeLong(nextFirst).writeLong(nextLast).toBytes();
+        Bytes encoded = new ByteWriter()
+                .writeInt(2)
+                .writeLong(first)
+                .writeLong(last)
+                .writeLong(nextFirst)
+                .writeLong(nextLast)
+                .toBytes();
 
         assertThatThrownBy(() -> LongRanges.read(new ByteReader(encoded), 2)).isInstanceOf(MalformedException.class);
     }

@@ -1,8 +1,7 @@
 package org.nauset.storage.file;
 
-import java.util.Iterator;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.genesis.Genesis;
@@ -22,15 +21,19 @@ public record LogDirectory(StoreFiles files, FileListing listing) {
     /** Lists no subdirectory, which suffices for format 1. */
     public static LogDirectory readRoot(Disk disk, Genesis genesis, int validatorIndex) throws IOException {
         FileListing root = FileListing.listRoot(disk);
-        long firstNestedNumber = Math.max(FileListing.NUMBERS_PER_SUBDIRECTORY, root.getNumbers(FileKind.SEGMENT).getLast() + 1);
+        long firstNestedNumber = Math.max(
+                FileListing.NUMBERS_PER_SUBDIRECTORY,
+                root.getNumbers(FileKind.SEGMENT).getLast() + 1);
         return new LogDirectory(StoreFiles.createForLog(disk, genesis, validatorIndex, firstNestedNumber), root);
     }
 
     /** Lists the oldest subdirectory and the newest two. */
     public static LogDirectory readEnds(Disk disk, Genesis genesis, int validatorIndex) throws IOException {
         LogDirectory root = readRoot(disk, genesis, validatorIndex);
-        List<Long> subdirectories = root.listing.subdirectories().streamValues().boxed().toList();
-        return root.addSubdirectories(subdirectories, 1).addSubdirectories(subdirectories.reversed(), NEWEST_SUBDIRECTORY_COUNT);
+        List<Long> subdirectories =
+                root.listing.subdirectories().streamValues().boxed().toList();
+        return root.addSubdirectories(subdirectories, 1)
+                .addSubdirectories(subdirectories.reversed(), NEWEST_SUBDIRECTORY_COUNT);
     }
 
     /** Lists every subdirectory, of any validator. The cost grows with the history, so only offline readers use it. */

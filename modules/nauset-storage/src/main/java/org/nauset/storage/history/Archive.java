@@ -51,7 +51,7 @@ public final class Archive {
     private volatile @Nullable Mount mount;
     private volatile boolean isExpected;
     private volatile boolean isClosed;
-    private volatile long freeBytes;
+    private volatile long freeBytes = -1;
 
     /** The height up to which retention intends to remove blocks. */
     private volatile long requestedHeight;
@@ -260,7 +260,8 @@ public final class Archive {
     }
 
     private Mount openMount() throws IOException {
-        LogDirectory root = LogDirectory.readRoot(files.getDisk(), context.settings.genesis(), StoreFiles.ANY_VALIDATOR);
+        LogDirectory root =
+                LogDirectory.readRoot(files.getDisk(), context.settings.genesis(), StoreFiles.ANY_VALIDATOR);
         if (!root.getSegments().isEmpty()) {
             // An archive of format 1 has no marker. Opening a segment rejects that of another cluster.
             root.files()

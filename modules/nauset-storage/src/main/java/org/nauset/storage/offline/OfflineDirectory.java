@@ -19,7 +19,6 @@ import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.ReadOnlyDisk;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
-import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.index.EntryKey;

@@ -9,7 +9,7 @@ import org.nauset.storage.history.IntegrityStatus;
 /** The archive, the scrub, repairs and the full-disk state. */
 public final class StorageMetrics {
     private static final HistoryStatus.ArchiveStatus NO_ARCHIVE =
-            new HistoryStatus.ArchiveStatus(null, 0, 0, new IntegrityStatus(0, 0, 0, 0, 0, 0));
+            new HistoryStatus.ArchiveStatus(null, 0, -1, new IntegrityStatus(0, 0, 0, 0, 0, 0));
 
     private StorageMetrics() {}
 
@@ -32,7 +32,7 @@ public final class StorageMetrics {
         metrics.addGauge(
                 "archive_free_bytes",
                 "Free space in the archive directory.",
-                () -> hasArchive ? archive.get().freeBytes() : Double.NaN);
+                () -> archive.get().freeBytes() >= 0 ? archive.get().freeBytes() : Double.NaN);
         registerIntegrity(metrics, () -> store.getHistoryStatus().data(), "directory", "data");
         if (hasArchive) {
             registerIntegrity(metrics, () -> archive.get().integrity(), "directory", "archive");

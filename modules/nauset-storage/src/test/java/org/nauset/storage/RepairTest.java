@@ -129,14 +129,30 @@ class RepairTest extends StoreTestBase {
     }
 
     @Test
+    void keepsSealingSegmentsDuringAnOutageOfReadsRightAfterAStart() {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 20);
+        fixture.restartStore();
+
+        dataDisk.readFault = (_, _, _) -> true;
+        fixture.runRounds(21, 200);
+        dataDisk.readFault = TestDisk.NO_READ_FAULT;
+
+        openStore(TestStore.SETTINGS);
+        fixture.assertStored(1, 200);
+    }
+
+    @Test
     void startsIntactAfterStartsThatFailedOnReadErrors() {
         openStore(TestStore.SETTINGS);
         fixture.runRounds(1, 120);
         fixture.close();
 
-        for (String suffix : List.of("", ".snapshot", "10.log")) {
+        for (String suffix : List.of("", ".index", ".snapshot", "10.log")) {
             dataDisk.readFault = (name, _, _) -> name.endsWith(suffix);
-            assertThatThrownBy(fixture::openStore).hasMessageContaining("Input/output error");
+            assertThatThrownBy(fixture::openStore)
+                    .hasRootCauseMessage("Input/output error")
+                    .hasMessageNotContaining("damaged");
         }
         dataDisk.readFault = TestDisk.NO_READ_FAULT;
         fixture.openStore();

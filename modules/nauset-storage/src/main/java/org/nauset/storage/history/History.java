@@ -209,7 +209,7 @@ public final class History {
         if (context.isDataDiskFull) {
             return false;
         }
-        boolean hasSummarized = data.getLog().getIndex().writeNextSummary(LongRanges.EMPTY);
+        boolean hasSummarized = data.getLog().writeNextSummary();
         return filler.runStep() || hasSummarized;
     }
 

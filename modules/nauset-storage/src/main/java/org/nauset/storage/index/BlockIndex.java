@@ -216,7 +216,8 @@ public final class BlockIndex implements BlockSource {
                 return query.run();
             } catch (DamageException damage) {
                 if (!repairedNumbers.add(damage.getNumber())) {
-                    throw damage;
+                    // An index that fails again after its rebuild is not damaged: the disk fails to read.
+                    throw damage.getCause() instanceof IOException readError ? readError : damage;
                 }
                 if (damage.getKind() == FileKind.SUMMARY) {
                     reloadCoverage(coverage.fileNumbers());

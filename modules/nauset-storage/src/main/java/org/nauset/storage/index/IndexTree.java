@@ -248,7 +248,9 @@ public final class IndexTree {
         } catch (DamageException damage) {
             throw damage;
         } catch (IOException | MalformedException exception) {
-            throw new DamageException(FileKind.INDEX, number, exception.toString());
+            DamageException damage = new DamageException(FileKind.INDEX, number, exception.toString());
+            damage.initCause(exception);
+            throw damage;
         }
     }
 

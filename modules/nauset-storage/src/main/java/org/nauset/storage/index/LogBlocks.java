@@ -78,7 +78,7 @@ public final class LogBlocks implements BlockSource {
         cursorFactory = log::openCursor;
     }
 
-    /** The index is built by {@link #buildDeferredIndex}, the next seal or the first lookup that needs it. */
+    /** The index is built by {@link #buildDeferredIndex} or the first lookup that needs it. */
     public void deferIndex(FileTable table) {
         updateSegment(table.number(), table.sizeBytes(), table.maxUnitRound());
         UnindexedSegment segment = getSegment(table.number());
@@ -105,7 +105,6 @@ public final class LogBlocks implements BlockSource {
 
     /** Writes the index of a sealed, durable segment. */
     public synchronized void indexSegment(long number) throws IOException {
-        buildDeferredIndex();
         UnindexedSegment segment = getSegment(number);
         index.putFile(createTable(segment), segment.postings, () -> {});
         unindexedSegments.remove(number);
@@ -127,6 +126,11 @@ public final class LogBlocks implements BlockSource {
                         .intersect(LongRanges.from(index.getRetained().firstHeight())));
             }
         }
+    }
+
+    /** Writes one missing summary that omits no segment. Returns false if there is none. */
+    public boolean writeNextSummary() throws IOException {
+        return index.writeNextSummary(LongRanges.from(getFirstUnindexedSegment()));
     }
 
     /** Every earlier segment has its index. */

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.nauset.consensus.port.ValidatorStore.EntrySource;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
@@ -122,10 +125,7 @@ public final class BlockRecords {
             ByteReader reader = new ByteReader(cursor.readRecord(row.location()).getBody());
             long totalBytes = reader.getRemainingBytes();
             Checkpoint.read(reader);
-            for (long location : readSources(reader).stream()
-                    .mapToLong(EntrySource::unitLocation)
-                    .sorted()
-                    .toArray()) {
+            for (long location : sortUnitLocations(readSources(reader))) {
                 totalBytes += cursor.checkRecord(location, buffer);
             }
             return totalBytes;
@@ -157,9 +157,13 @@ public final class BlockRecords {
                 entries.add(Entry.read(reader, position));
             }
         }
+        Map<Long, Unit> units = new HashMap<>();
+        for (long location : sortUnitLocations(sources)) {
+            units.put(
+                    location, UnitRecords.readUnit(cursor.readRecord(location)).unit());
+        }
         for (EntrySource source : sources) {
-            Unit unit = UnitRecords.readUnit(cursor.readRecord(source.unitLocation()))
-                    .unit();
+            Unit unit = Objects.requireNonNull(units.get(source.unitLocation()));
             int instructionIndex = 0;
             for (Envelope envelope : UnitPayload.parseEnvelopes(unit.payload(), cursor.getParameters())) {
                 for (int payloadIndex = 0; payloadIndex < envelope.getPayloads().size(); payloadIndex++) {
@@ -171,6 +175,11 @@ public final class BlockRecords {
             }
         }
         return new BlockContent(checkpoint, batch, Collections.unmodifiableList(entries));
+    }
+
+    /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */
+    private static long[] sortUnitLocations(List<EntrySource> sources) {
+        return sources.stream().mapToLong(EntrySource::unitLocation).sorted().toArray();
     }
 
     private static Entry readBuiltEntry(ByteReader reader, long position, Envelope envelope, int payloadIndex) {

@@ -57,6 +57,9 @@ Mounting it hides those files and raises the alert; nothing is deleted.
 The in-memory list of archived heights can be stale, for example after a volume is exchanged. So retention has each archived copy read
 again just before it removes the original. This reads the archive once more than necessary, at the last moment when a repair is local.
 
+The first restore procedure copied only the files that the archive lacked. Tried on a cluster, it left a gap of 29 blocks: the
+validator had already published one file without its pruned heights. The procedure now replaces files, and the validator notices that.
+
 ## A full disk
 
 A file that reserves space, and is deleted when the disk fills, was rejected: whatever else fills the disk takes that space too. The

@@ -302,6 +302,20 @@ class ArchiveTest extends StoreTestBase {
     }
 
     @Test
+    void findsAnIntactCopyThatHasReplacedADamagedFile() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 200);
+        byte[] original = Files.readAllBytes(archiveDisk.directory.resolve(THIRD_FILE));
+        archiveDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+        fixture.ledger.assertAbsent(fixture.getArchive(), 25);
+
+        Files.write(archiveDisk.directory.resolve(THIRD_FILE), original);
+        fixture.advanceTime(10_100);
+
+        fixture.assertStored(25, 25);
+    }
+
+    @Test
     void auditsARestoredBackupTogetherWithTheNewerArchive() throws IOException {
         openStore(initializeArchive(1));
         fixture.runRounds(1, 25);

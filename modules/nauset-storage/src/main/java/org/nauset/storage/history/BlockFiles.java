@@ -5,7 +5,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.LongRanges;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
@@ -16,6 +15,7 @@ import org.nauset.storage.file.TreeListing;
 import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.log.FileScan;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.RetainedRange;
 
@@ -100,7 +100,7 @@ final class BlockFiles implements Closeable {
         try {
             StagedFile staged = openStagedFile(number);
             // The index of a damaged or replaced file may omit blocks that the merge must keep.
-            refreshIndex(number, /* rereadsDamage= */ true);
+            refreshIndex(number);
             LongRanges fileHeights = getFileHeights(LongRanges.of(number));
             LongRanges heights =
                     index.getCoverage().heights().intersect(fileHeights).unite(staged.getHeights());
@@ -124,16 +124,17 @@ final class BlockFiles implements Closeable {
         }
     }
 
-    /** Indexes a file again if it has appeared, disappeared or changed its size. Returns its table, or null. */
-    @Nullable
-    FileTable refreshIndex(long number, boolean rereadsDamage) throws IOException {
+    /** Indexes a file again if it has appeared, disappeared or been replaced. */
+    void refreshIndex(long number) throws IOException {
         FileTable table = index.findTable(number);
-        long indexedBytes = table == null ? 0 : table.sizeBytes();
-        if (readFileSize(number) != indexedBytes || (rereadsDamage && table != null && table.hasDamage())) {
+        // An intact copy of a damaged file has the same size.
+        boolean hasGainedBlocks = table != null
+                && table.hasDamage()
+                && FileScan.scanFile(files, number).getTable().blocks().size()
+                        > table.blocks().size();
+        if (hasGainedBlocks || readFileSize(number) != (table == null ? 0 : table.sizeBytes())) {
             index.indexFile(number, BlockRecords::readVerifiedContent);
-            return index.findTable(number);
         }
-        return table;
     }
 
     /** Deletes the files that hold no retained block. */

@@ -185,9 +185,10 @@ final class BlockFiller {
             return false;
         }
         try {
-            target.refreshIndex(number, /* rereadsDamage= */ false);
+            target.refreshIndex(number);
         } finally {
             discoveredNumbers = discoveredNumbers.subtract(LongRanges.of(number));
+            discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;
         }
         return true;
     }

@@ -3,8 +3,10 @@ package org.nauset.lab.simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +33,19 @@ final class ProgressChecker {
     /** Without faults, only a bug makes a validator's units permanently later than this. */
     private static final int MAX_LATENESS_ROUNDS = 4;
 
+    /** While all validators are active, a waiting gateway gets an outcome within this many rounds or this time. */
+    private static final int MAX_OUTCOME_ROUNDS = 40;
+
+    private static final long MAX_OUTCOME_MICROS = 20 * EventScheduler.MICROS_PER_SECOND;
+
     private final SimulatedCluster cluster;
     private final Workload workload;
     private final List<SimulatedValidator> validators;
     private final long targetHeight;
     private final long[] startRounds;
+    /** When the chain reached each height, since all validators have been active. */
+    private final NavigableMap<Long, Long> heightMicros = new TreeMap<>();
+
     private final Map<SimulatedProcess, Long> startRequeuedCounts = new HashMap<>();
 
     ProgressChecker(SimulatedCluster cluster, Workload workload) {
@@ -74,7 +84,25 @@ final class ProgressChecker {
                                         + findStatus(validator)));
                 throw unmet;
             }
+            checkGateways(scheduler.getNowMicros());
             scheduler.runFor(POLL_INTERVAL_MICROS);
+        }
+    }
+
+    private void checkGateways(long nowMicros) {
+        if (validators.stream()
+                .map(ProgressChecker::findStatus)
+                .anyMatch(status -> status == null || status.phase() != CoreStatus.Phase.ACTIVE)) {
+            heightMicros.clear();
+        }
+        long height = cluster.getLedger().getReportedHeight();
+        heightMicros.putIfAbsent(height, nowMicros);
+        Map.Entry<Long, Long> start = heightMicros.floorEntry(height - MAX_OUTCOME_ROUNDS);
+        String waiting = start == null
+                ? null
+                : workload.findWaitingGateway(Math.min(start.getValue(), nowMicros - MAX_OUTCOME_MICROS));
+        if (waiting != null) {
+            throw new InvariantViolation("progress_gateway", waiting);
         }
     }
 
@@ -110,7 +138,7 @@ final class ProgressChecker {
                                 .formatted(validator.getIndex(), targetHeight, findStatus(validator)));
             }
         }
-        int unsettledCount = workload.countUnsettledEnvelopes();
+        int unsettledCount = workload.countUnsettled();
         return unsettledCount == 0
                 ? null
                 : new InvariantViolation("progress_finality", "unsettledCount=" + unsettledCount);

@@ -42,6 +42,9 @@ class SeededRunTest {
                         "marked_rollbacks",
                         "requeued_envelopes",
                         "conflicting_envelopes",
+                        "gateways_with_hostile_first_links",
+                        "gateway_conflict",
+                        "gateway_restarts",
                         "stops_by_full_disk"))
                 .allSatisfy(name -> assertThat(coverage.getCount(name)).as(name).isPositive());
     }

@@ -3,8 +3,12 @@ package org.nauset.lab.simulation.check;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nauset.lab.simulation.engine.InvariantViolation;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
@@ -24,11 +28,21 @@ public final class ClientModel {
     private long nextOrdinal;
     private boolean isEnrolled;
     private boolean isRevoked;
+    private @Nullable Consumer<Receipt> receiptListener;
 
     ClientModel(int memberIndex, int sequenceWindow, boolean isEnrolled) {
         this.memberIndex = memberIndex;
         this.sequenceWindow = sequenceWindow;
         this.isEnrolled = isEnrolled;
+    }
+
+    /** The listener gets each receipt when the first validator has certified it. */
+    public void setReceiptListener(Consumer<Receipt> receiptListener) {
+        this.receiptListener = receiptListener;
+    }
+
+    public boolean isSequenceFinal(long sequence) {
+        return finalSequences.get(Math.toIntExact(sequence));
     }
 
     public void recordSignedEnvelope(Envelope envelope) {
@@ -56,7 +70,7 @@ public final class ClientModel {
                 };
     }
 
-    void applyEntry(Entry entry) {
+    void applyEntry(CertifiedBlock block, Entry entry) {
         Map<SignedEntry, Boolean> variants = signedEntries.remove(computeKey(entry.kind(), entry.sequence()));
         Boolean isOrdered = variants == null ? null : variants.get(new SignedEntry(entry.kind(), entry.payload()));
         checkEntry(entry, entry.sequence() <= Integer.MAX_VALUE, "no_forgery");
@@ -81,6 +95,10 @@ public final class ClientModel {
         checkEntry(entry, isOrdered != null && entry.memberIndex() == memberIndex, "no_forgery");
         checkEntry(entry, entry.ordinal() == nextOrdinal, "gap_free_ordinals");
         nextOrdinal++;
+        if (receiptListener != null) {
+            receiptListener.accept(block.createReceipt(
+                    (int) (entry.position() - block.getHeader().firstPosition())));
+        }
     }
 
     /** A registration has no sequence number, so each kind gets a negative key. */

@@ -136,7 +136,7 @@ public final class LedgerChecker {
             if (client == null) {
                 throw new InvariantViolation("no_forgery", entry + " has an unknown client ID");
             }
-            client.applyEntry(entry);
+            client.applyEntry(block, entry);
         }
         lastHeader = header;
         context.scheduler().updateFingerprint(header.computeDigest().word0());

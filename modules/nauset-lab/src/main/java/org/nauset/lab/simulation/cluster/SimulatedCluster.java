@@ -18,6 +18,7 @@ import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.lab.simulation.network.DelayModel;
 import org.nauset.lab.simulation.network.SimulatedNetwork;
+import org.nauset.lab.simulation.workload.ClientApi;
 import org.nauset.lab.simulation.workload.Workload;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.genesis.Genesis;
@@ -108,7 +109,7 @@ public final class SimulatedCluster {
                 context,
                 keys,
                 ledger,
-                (index, envelopes) -> validators.get(index).submitEnvelopes(envelopes, unusedLatencyMillis -> {}));
+                validators.stream().<ClientApi>map(SimulatedClientApi::new).toList());
     }
 
     boolean isHonest(int validatorIndex) {

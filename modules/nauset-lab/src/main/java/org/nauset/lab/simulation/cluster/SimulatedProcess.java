@@ -3,6 +3,7 @@ package org.nauset.lab.simulation.cluster;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -18,14 +19,18 @@ import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.lab.adversary.Adversary;
+import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.lab.simulation.check.CheckedEnvelopeQueue;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.lab.simulation.network.NetworkEndpoint;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.validator.submission.AdmissionResult;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.nauset.validator.submission.SubmissionStatistics;
 
@@ -165,13 +170,24 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         monitor.recordEnd(queue.getStatistics());
     }
 
+    @Nullable
+    ClientTreatment findTreatment() {
+        return adversary == null ? null : adversary.getClientTreatment();
+    }
+
+    ClientRegistry getRegistry() {
+        return getComponents().core().getClientRegistry();
+    }
+
     /** Applies the admission checks of the client API. */
-    void submitEnvelopes(List<Envelope> envelopes, LongConsumer latencyRecorder) {
+    void submitEnvelopes(
+            List<Envelope> envelopes, LongConsumer latencyRecorder, BiConsumer<Envelope, ErrorCode> rejectionHandler) {
         CoreStatus status = findStatus();
         if (status == null || status.phase() != CoreStatus.Phase.ACTIVE) {
+            envelopes.forEach(envelope -> rejectionHandler.accept(envelope, ErrorCode.UNAVAILABLE));
             return;
         }
-        ClientRegistry registry = getComponents().core().getClientRegistry();
+        ClientRegistry registry = getRegistry();
         long submittedMicros = context.getNowMicros();
         for (Envelope envelope : envelopes) {
             if (adversary != null && adversary.getClientTreatment().dropsEnvelope(envelope)) {
@@ -179,14 +195,20 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
             }
             ClientRecord client = registry.findClient(envelope.getClientId());
             if (client != null || envelope.getKind().isRegistration()) {
-                queue.submitEnvelope(
+                AdmissionResult result = queue.submitEnvelope(
                         envelope,
                         (client != null ? client.getIdentity() : envelope.decodeIdentity()).memberIndex(),
                         candidate -> registry.verifyEnvelope(candidate) == Verdict.VALID,
                         (completed, outcome) -> {
                             monitor.checkOutcome(completed, outcome);
                             latencyRecorder.accept(context.getNowMicros() - submittedMicros);
+                            if (outcome != EnvelopeOutcome.FINAL && outcome != EnvelopeOutcome.UNKNOWN) {
+                                rejectionHandler.accept(completed, ErrorCode.valueOf(outcome.name()));
+                            }
                         });
+                if (result == AdmissionResult.OVERLOADED) {
+                    rejectionHandler.accept(envelope, ErrorCode.OVERLOADED);
+                }
             }
         }
     }

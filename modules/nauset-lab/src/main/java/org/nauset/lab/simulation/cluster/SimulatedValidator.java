@@ -122,7 +122,7 @@ public final class SimulatedValidator {
     /** latencyRecorder receives each accepted envelope's microseconds until its certified block. */
     public void submitEnvelopes(List<Envelope> envelopes, LongConsumer latencyRecorder) {
         if (process != null && pauseCount == 0) {
-            process.submitEnvelopes(envelopes, latencyRecorder);
+            process.submitEnvelopes(envelopes, latencyRecorder, (unusedEnvelope, unusedCode) -> {});
         }
     }
 

@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.EventScheduler;
@@ -20,15 +21,15 @@ public final class Workload {
     private final SimulationContext context;
     private final ClusterKeys keys;
     private final LedgerChecker ledger;
-    private final SubmissionTarget target;
-    private final List<ModelGateway> gateways = new ArrayList<>();
+    private final List<ClientApi> validators;
+    private final List<WorkloadClient> gateways = new ArrayList<>();
     private boolean isStopped;
 
-    public Workload(SimulationContext context, ClusterKeys keys, LedgerChecker ledger, SubmissionTarget target) {
+    public Workload(SimulationContext context, ClusterKeys keys, LedgerChecker ledger, List<ClientApi> validators) {
         this.context = context;
         this.keys = keys;
         this.ledger = ledger;
-        this.target = target;
+        this.validators = validators;
         for (int index = 0; index < keys.gatewayKeys().size(); index++) {
             addGateway(
                     keys.gatewayKeys().get(index),
@@ -56,8 +57,18 @@ public final class Workload {
         isStopped = true;
     }
 
-    public int countUnsettledEnvelopes() {
-        return gateways.stream().mapToInt(ModelGateway::countUnsettledEnvelopes).sum();
+    public int countUnsettled() {
+        return gateways.stream().mapToInt(WorkloadClient::countUnsettled).sum();
+    }
+
+    /** Describes a gateway that has waited for an outcome since before sinceMicros, or returns null if none has. */
+    public @Nullable String findWaitingGateway(long sinceMicros) {
+        return gateways.stream()
+                .map(WorkloadClient::findApplication)
+                .filter(application -> application != null && application.getProgressMicros() < sinceMicros)
+                .map(String::valueOf)
+                .findFirst()
+                .orElse(null);
     }
 
     private void handleArrival() {
@@ -80,8 +91,8 @@ public final class Workload {
         }
     }
 
-    private ModelGateway addGateway(SigningKey key, ClientIdentity identity) {
-        gateways.add(new ModelGateway(context, keys, target, key, identity, ledger.registerClient(identity)));
+    private WorkloadClient addGateway(SigningKey key, ClientIdentity identity) {
+        gateways.add(new WorkloadClient(context, keys, validators, key, identity, ledger.registerClient(identity)));
         return gateways.getLast();
     }
 }

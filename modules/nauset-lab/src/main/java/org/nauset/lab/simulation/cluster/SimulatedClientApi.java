@@ -1,0 +1,58 @@
+package org.nauset.lab.simulation.cluster;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.ledger.ClientRecord;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.lab.adversary.ClientTreatment;
+import org.nauset.lab.simulation.workload.ClientApi;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** Connects the workload to whichever process a validator is running. */
+record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
+    @Override
+    public @Nullable Object findProcessToken() {
+        return validator.findProcess();
+    }
+
+    @Override
+    public boolean isPaused() {
+        return validator.isPaused();
+    }
+
+    @Override
+    public boolean isHonest() {
+        return validator.isHonest();
+    }
+
+    @Override
+    public @Nullable ClientTreatment findTreatment() {
+        SimulatedProcess process = validator.findProcess();
+        return process == null ? null : process.findTreatment();
+    }
+
+    @Override
+    public @Nullable CoreStatus findStatus() {
+        SimulatedProcess process = validator.findProcess();
+        return process == null ? null : process.findStatus();
+    }
+
+    @Override
+    public @Nullable ClientRecord findClient(Digest clientId) {
+        SimulatedProcess process = validator.findProcess();
+        return process == null || process.findStatus() == null
+                ? null
+                : process.getRegistry().findClient(clientId);
+    }
+
+    @Override
+    public void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ErrorCode> rejectionHandler) {
+        SimulatedProcess process = validator.findProcess();
+        if (process != null && !validator.isPaused()) {
+            process.submitEnvelopes(envelopes, unusedLatencyMicros -> {}, rejectionHandler);
+        }
+    }
+}

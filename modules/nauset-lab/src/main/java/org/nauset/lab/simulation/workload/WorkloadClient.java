@@ -1,0 +1,176 @@
+package org.nauset.lab.simulation.workload;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.lab.simulation.check.ClientModel;
+import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.engine.SeededRandom;
+import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ClientRole;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
+/**
+ * The traffic of one client ID. A gateway's instructions go through the production client. Its registrations, and the
+ * envelopes of a second process that misuses its key, go directly to random validators until the chain settles them.
+ */
+final class WorkloadClient {
+    private static final int MAX_OPEN_ENVELOPES = 48;
+    private static final int MAX_DRAWN_PAYLOAD_BYTES = 4096;
+
+    private final SimulationContext context;
+    private final ClusterKeys keys;
+    private final List<ClientApi> validators;
+    private final SigningKey key;
+    private final ClientIdentity identity;
+    private final ClientModel model;
+    private final boolean isOrdered;
+    private final List<Envelope> unsettledEnvelopes = new ArrayList<>();
+    /** Null for a reader. */
+    private final @Nullable SimulatedApplication application;
+    /** The sequence numbers of the burst, whose envelopes are also divided among all validators. */
+    private final List<Long> burstSequences = new ArrayList<>();
+
+    WorkloadClient(
+            SimulationContext context,
+            ClusterKeys keys,
+            List<ClientApi> validators,
+            SigningKey key,
+            ClientIdentity identity,
+            ClientModel model) {
+        this.context = context;
+        this.keys = keys;
+        this.validators = validators;
+        this.key = key;
+        this.identity = identity;
+        this.model = model;
+        isOrdered = context.random().drawBoolean(0.3);
+        int envelopeInstructions = context.random().drawOneOf(1, 4, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
+        GatewaySettings settings = new GatewaySettings(
+                isOrdered, envelopeInstructions, MAX_OPEN_ENVELOPES + envelopeInstructions + 2 * validators.size());
+        application = identity.role() != ClientRole.GATEWAY
+                ? null
+                : new SimulatedApplication(
+                        new SimulatedPorts(context, keys, validators, identity, this::signForGateway), settings, model);
+        scheduleRetry();
+    }
+
+    @Nullable
+    SimulatedApplication findApplication() {
+        return application;
+    }
+
+    /** The direct envelopes that the chain has not settled, and the instructions without an outcome. */
+    int countUnsettled() {
+        unsettledEnvelopes.removeIf(model::isSettled);
+        return unsettledEnvelopes.size() + (application == null ? 0 : application.getOpenCount());
+    }
+
+    void submitRegistration(EntryKind kind) {
+        SigningKey memberKey = keys.memberKeys().get(identity.memberIndex());
+        submitDirectly(Envelope.signRegistration(keys.clusterContext().getSigningContext(), memberKey, kind, identity));
+        context.coverage().incrementCount("registrations");
+    }
+
+    /** Submits the next sequence numbers, sometimes with a conflicting payload or a cancellation under the same ones. */
+    void submitInstructions() {
+        if (application == null) {
+            return;
+        }
+        SeededRandom random = context.random();
+        ProtocolParameters parameters = keys.getGenesis().parameters();
+        int maxCount = Math.min(
+                ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS,
+                (parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES) / 12);
+        int count = random.drawBoolean(0.01) ? random.nextInt(1, maxCount + 1) : random.drawOneOf(1, 1, 1, 2, 4);
+        int maxPayloadBytes = count == 1 ? Math.min(MAX_DRAWN_PAYLOAD_BYTES, parameters.maxPayloadBytes()) : 8;
+        NavigableMap<Long, Bytes> accepted = new TreeMap<>();
+        for (int index = 0; index < count; index++) {
+            Bytes payload = random.drawBytes((int) random.drawLogUniform(1, maxPayloadBytes + 2L) - 1);
+            accepted.put(application.submitPayload(payload), payload);
+        }
+        accepted.remove(-1L);
+        if (accepted.isEmpty()) {
+            return;
+        }
+        long sequence = random.nextLong(accepted.firstKey(), accepted.lastKey() + 1);
+        if (random.drawBoolean(0.12)) {
+            submitConflict(
+                    sequence,
+                    accepted.subMap(sequence, random.nextLong(sequence, accepted.lastKey() + 1) + 1)
+                            .values());
+        } else if (random.drawBoolean(0.04)) {
+            application.cancelSequence(sequence);
+        } else if (random.drawBoolean(0.01)) {
+            application.restartGateway();
+        }
+    }
+
+    /** Submits two instructions of the maximum size to each validator. */
+    void submitMaximalInstructions() {
+        for (int index = 0; application != null && index < 2 * validators.size(); index++) {
+            burstSequences.add(application.submitPayload(
+                    context.random().drawBytes(keys.getGenesis().parameters().maxPayloadBytes())));
+        }
+    }
+
+    /** Some of the gateway's envelopes also reach a second validator, as if the first had forwarded them. */
+    private Envelope signForGateway(Envelope unsigned) {
+        Envelope envelope = unsigned.copyWithSignature(keys.clusterContext().getSigningContext(), key);
+        model.recordSignedEnvelope(envelope);
+        int burstIndex = burstSequences.indexOf(envelope.getFirstSequence());
+        if (burstIndex >= 0) {
+            sendEnvelopes(validators.get(burstIndex / 2), List.of(envelope));
+        } else if (context.random().drawBoolean(0.25)) {
+            sendEnvelopes(context.random().drawElement(validators), List.of(envelope));
+        }
+        return envelope;
+    }
+
+    /** Signs cancellations or other payloads under the sequence numbers of originalPayloads. */
+    private void submitConflict(long firstSequence, Collection<Bytes> originalPayloads) {
+        boolean isCancellation = context.random().nextBoolean();
+        List<Bytes> payloads = originalPayloads.stream()
+                .map(original -> context.random().drawBytes(isCancellation ? 0 : (original.getLength() + 1) % 8))
+                .toList();
+        EntryKind kind = isCancellation ? EntryKind.CANCELLATION : EntryKind.INSTRUCTION;
+        submitDirectly(Envelope.sign(
+                keys.clusterContext().getSigningContext(),
+                key,
+                kind,
+                isOrdered,
+                identity.computeId(),
+                firstSequence,
+                payloads));
+        context.coverage().incrementCount("conflicting_envelopes");
+    }
+
+    private void submitDirectly(Envelope envelope) {
+        model.recordSignedEnvelope(envelope);
+        unsettledEnvelopes.add(envelope);
+        for (int count = context.random().drawOneOf(0, 1, 1, 1, 1, 1, 2, 3); count > 0; count--) {
+            sendEnvelopes(context.random().drawElement(validators), List.of(envelope));
+        }
+    }
+
+    private void scheduleRetry() {
+        context.scheduler().scheduleAfter(context.random().nextLong(200_000, 1_200_000), () -> {
+            unsettledEnvelopes.removeIf(model::isSettled);
+            sendEnvelopes(context.random().drawElement(validators), List.copyOf(unsettledEnvelopes));
+            scheduleRetry();
+        });
+    }
+
+    private static void sendEnvelopes(ClientApi validator, List<Envelope> envelopes) {
+        validator.submitEnvelopes(envelopes, (unusedEnvelope, unusedCode) -> {});
+    }
+}

@@ -1,4 +1,5 @@
 /** An authenticated connection to one validator. */
+import { setMaxListeners } from "node:events";
 import { fileURLToPath } from "node:url";
 import * as grpc from "@grpc/grpc-js";
 import { loadSync, type MethodDefinition, type ServiceDefinition } from "@grpc/proto-loader";
@@ -11,6 +12,7 @@ import {
   verifyReceipts,
 } from "./block.js";
 import { type Credentials, EntryKind } from "./credentials.js";
+import { type CursorHint, type GatewayCursor, selectCursor, waitForQuorum } from "./cursor.js";
 import { VerificationError, computeHash } from "./encoding.js";
 import type { Genesis } from "./genesis.js";
 import { fetchCertificate, verifyEndorsement } from "./tls.js";
@@ -19,6 +21,7 @@ const PROTO_FILE = fileURLToPath(new URL("../../nauset.proto", import.meta.url))
 const LOADER_OPTIONS = { longs: String, enums: String, defaults: true };
 const SERVICE = loadSync(PROTO_FILE, LOADER_OPTIONS)["nauset.v1.Nauset"] as ServiceDefinition;
 const DEFAULT_TIMEOUT_MILLIS = 30_000;
+const PROBE_TIMEOUT_MILLIS = 10_000;
 
 interface SubmitResponse {
   results: { error: { code: string; message: string; retryDelayMillis: number } | null }[];
@@ -42,16 +45,11 @@ export class ConflictError extends Error {
   }
 }
 
-/** The sequence number and ordinal of a gateway's next entry. */
-export interface GatewayCursor {
-  sequence: bigint;
-  ordinal: bigint;
-}
-
 export class ValidatorConnection {
   private constructor(
     private readonly genesis: Genesis,
     private readonly credentials: Credentials,
+    private readonly validatorIndex: number,
     private readonly client: grpc.Client,
     private readonly metadata: grpc.Metadata,
   ) {}
@@ -61,8 +59,9 @@ export class ValidatorConnection {
     credentials: Credentials,
     validatorIndex: number,
     address = genesis.getMember(validatorIndex).client_address,
+    signal?: AbortSignal,
   ): Promise<ValidatorConnection> {
-    const certificate = await fetchCertificate(address, DEFAULT_TIMEOUT_MILLIS);
+    const certificate = await fetchCertificate(address, DEFAULT_TIMEOUT_MILLIS, signal);
     verifyEndorsement(genesis, validatorIndex, certificate);
     const channelCredentials = grpc.credentials.createSsl(Buffer.from(certificate.toString()), null, null, {
       checkServerIdentity: (_host, presented) =>
@@ -72,28 +71,36 @@ export class ValidatorConnection {
     const client = new grpc.Client(address, channelCredentials, { "grpc.ssl_target_name_override": "nauset" });
     const metadata = new grpc.Metadata();
     metadata.set("nauset-token-bin", credentials.signToken(genesis.clusterId, validatorIndex));
-    return new ValidatorConnection(genesis, credentials, client, metadata);
+    return new ValidatorConnection(genesis, credentials, validatorIndex, client, metadata);
   }
 
-  /** This validator's unverified hint. */
-  getGatewayCursor(): Promise<GatewayCursor> {
-    type Reply = { lowestOpenSequence: string; nextOrdinal: string };
-    const { path, requestSerialize, responseDeserialize } = getMethod<Reply>("GetGatewayStatus");
-    const options = { deadline: Date.now() + DEFAULT_TIMEOUT_MILLIS };
-    return new Promise((resolve, reject) =>
-      this.client.makeUnaryRequest(
-        path,
-        requestSerialize,
-        responseDeserialize,
-        {},
-        this.metadata,
-        options,
-        (error, reply) =>
-          reply === undefined
-            ? reject(error)
-            : resolve({ sequence: BigInt(reply.lowestOpenSequence), ordinal: BigInt(reply.nextOrdinal) }),
-      ),
-    );
+  /**
+   * For an application without a stored cursor. Asks a quorum, and tolerates f false answers: the (f + 1)-th highest is
+   * at most an honest one, and a higher one counts only with a verified receipt.
+   *
+   * @param addresses by validator index, in place of those in the genesis file
+   */
+  async getGatewayCursor(addresses: Record<number, string> = {}): Promise<GatewayCursor> {
+    const abort = new AbortController();
+    setMaxListeners(0, abort.signal);
+    const requests = this.genesis.document.members.map(async (_member, index) => {
+      if (index === this.validatorIndex) {
+        return this.requestHint(abort.signal);
+      }
+      const connection = await ValidatorConnection.open(
+        this.genesis,
+        this.credentials,
+        index,
+        addresses[index],
+        abort.signal,
+      );
+      return connection.requestHint(abort.signal).finally(() => connection.close());
+    });
+    try {
+      return selectCursor(await waitForQuorum(requests), this.genesis.document.members.length);
+    } finally {
+      abort.abort();
+    }
   }
 
   /**
@@ -127,19 +134,88 @@ export class ValidatorConnection {
     }
   }
 
-  /** For a reader: the verified entries from fromPosition. Waits for future ones. */
-  async *readEntries(fromPosition: bigint): AsyncGenerator<Entry> {
+  /**
+   * For a reader: the verified entries from fromPosition. Waits for future ones, and fails if the validator leaves a
+   * status request unanswered for timeoutMillis.
+   */
+  async *readEntries(fromPosition: bigint, timeoutMillis = PROBE_TIMEOUT_MILLIS): AsyncGenerator<Entry> {
     const chunks = this.openStream<EntryChunk>("ReadEntries", { fromPosition: `${fromPosition}` }, {});
+    const abort = new AbortController();
+    // An idle cluster and a dropped connection both send nothing.
+    const probeTimer = setInterval(() => {
+      this.callUnary("GetStatus", {}, timeoutMillis, abort.signal).catch((error: grpc.ServiceError) => {
+        if (error.code === grpc.status.DEADLINE_EXCEEDED) {
+          chunks.destroy(
+            new Error(`validatorIndex=${this.validatorIndex} has not answered within timeoutMillis=${timeoutMillis}`),
+          );
+        }
+      });
+    }, timeoutMillis / 4).unref();
     try {
       yield* verifyEntries(this.genesis, chunks, fromPosition);
       throw new Error("the validator ended the entry stream");
     } finally {
+      clearInterval(probeTimer);
+      abort.abort();
       chunks.cancel();
     }
   }
 
   close(): void {
     this.client.close();
+  }
+
+  private async requestHint(signal: AbortSignal): Promise<CursorHint> {
+    type Reply = { lowestOpenSequence: string; nextOrdinal: string };
+    const reply = await this.callUnary<Reply>("GetGatewayStatus", {}, DEFAULT_TIMEOUT_MILLIS, signal);
+    const cursor = { sequence: BigInt(reply.lowestOpenSequence), ordinal: BigInt(reply.nextOrdinal) };
+    if (cursor.sequence === 0n) {
+      return { ...cursor, isProven: false };
+    }
+    const lastSequence = cursor.sequence - 1n;
+    try {
+      const batch = await this.callUnary<ReceiptBatch>(
+        "GetReceipt",
+        { sequence: `${lastSequence}` },
+        DEFAULT_TIMEOUT_MILLIS,
+        signal,
+      );
+      const isProven = verifyReceipts(this.genesis, batch).some(
+        (receipt) =>
+          receipt.clientId.equals(this.credentials.clientId) &&
+          receipt.kind < EntryKind.ENROLMENT &&
+          receipt.sequence === lastSequence,
+      );
+      return { ...cursor, isProven };
+    } catch (error) {
+      // This status means PRUNED: the receipt is so old that every honest validator reports at least its number.
+      if ((error as grpc.ServiceError).code === grpc.status.OUT_OF_RANGE) {
+        return { ...cursor, isProven: false };
+      }
+      throw error;
+    }
+  }
+
+  private callUnary<Reply>(name: string, request: object, timeoutMillis: number, signal: AbortSignal): Promise<Reply> {
+    const { path, requestSerialize, responseDeserialize } = getMethod<Reply>(name);
+    const options = { deadline: Date.now() + timeoutMillis };
+    return new Promise((resolve, reject) => {
+      signal.throwIfAborted();
+      const cancelCall = () => call.cancel();
+      const call = this.client.makeUnaryRequest(
+        path,
+        requestSerialize,
+        responseDeserialize,
+        request,
+        this.metadata,
+        options,
+        (error, reply) => {
+          signal.removeEventListener("abort", cancelCall);
+          reply === undefined ? reject(error) : resolve(reply);
+        },
+      );
+      signal.addEventListener("abort", cancelCall);
+    });
   }
 
   private async collectReceipts(

@@ -6,7 +6,8 @@ export {
   verifyEntries,
   verifyReceipts,
 } from "./block.js";
-export { ConflictError, type GatewayCursor, RefusalError, ValidatorConnection } from "./connection.js";
+export { ConflictError, RefusalError, ValidatorConnection } from "./connection.js";
 export { Credentials, EntryKind } from "./credentials.js";
+export type { GatewayCursor } from "./cursor.js";
 export { VerificationError } from "./encoding.js";
 export { Genesis } from "./genesis.js";

@@ -36,7 +36,11 @@ export function verifyEndorsement(genesis: Genesis, validatorIndex: number, cert
 }
 
 /** Returns the server's unverified certificate. Sends nothing after the handshake. */
-export async function fetchCertificate(address: string, timeoutMillis: number): Promise<X509Certificate> {
+export async function fetchCertificate(
+  address: string,
+  timeoutMillis: number,
+  signal?: AbortSignal,
+): Promise<X509Certificate> {
   const separatorIndex = address.lastIndexOf(":");
   const socket = connect({
     host: address.slice(0, separatorIndex).replace(/^\[|\]$/g, ""),
@@ -45,14 +49,19 @@ export async function fetchCertificate(address: string, timeoutMillis: number): 
     ALPNProtocols: ["h2"],
     rejectUnauthorized: false,
   });
+  const timer = setTimeout(
+    () => socket.destroy(new Error(`no TLS handshake with address=${address} within timeoutMillis=${timeoutMillis}`)),
+    timeoutMillis,
+  );
   try {
-    await once(socket, "secureConnect", { signal: AbortSignal.timeout(timeoutMillis) });
+    await once(socket, "secureConnect", { signal });
     const certificate = socket.getPeerX509Certificate();
     if (certificate === undefined) {
       throw new VerificationError(`address=${address} presented no certificate`);
     }
     return certificate;
   } finally {
+    clearTimeout(timer);
     socket.destroy();
   }
 }

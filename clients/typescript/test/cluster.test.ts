@@ -1,7 +1,10 @@
 /** Needs a running test cluster, whose directory is in NAUSET_CLUSTER_DIRECTORY. */
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, type Socket, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
+import type { Client } from "@grpc/grpc-js";
 import { ConflictError, Credentials, Genesis, ValidatorConnection, VerificationError } from "../src/index.js";
 
 const directory = process.env.NAUSET_CLUSTER_DIRECTORY;
@@ -49,6 +52,48 @@ test("reports a refused envelope and an unenrolled key", OPTIONS, async (context
   const unenrolledCredentials = new Credentials("reader", 0, `nauset-secret-key-v1 ${"07".repeat(32)}`);
   const reader = await openConnection(context, unenrolledCredentials, 0);
   await assert.rejects(reader.readEntries(0n).next(), /UNAUTHENTICATED/);
+});
+
+test("finds the true cursor although its own validator lies", OPTIONS, async (context) => {
+  const gateway = await openConnection(context, gatewayCredentials, 0);
+  const [receipt] = await gateway.submitPayloads(await gateway.getGatewayCursor(), [Buffer.from("pay A 10")]);
+  const { client } = gateway as unknown as { client: Client };
+  const makeUnaryRequest = client.makeUnaryRequest.bind(client) as (...parameters: unknown[]) => unknown;
+  let falseValue = "0";
+  context.mock.method(client, "makeUnaryRequest", (...parameters: unknown[]) => {
+    const callback = parameters.pop() as (error: unknown, reply?: object) => void;
+    return makeUnaryRequest(...parameters, (error: unknown, reply?: object) =>
+      callback(error, reply && { ...reply, lowestOpenSequence: falseValue, nextOrdinal: falseValue }),
+    );
+  });
+  for (falseValue of ["0", "1", "1000000"]) {
+    assert.equal((await gateway.getGatewayCursor()).sequence, receipt!.sequence + 1n);
+  }
+});
+
+test("reports a connection that is dropped silently, and keeps an idle one", OPTIONS, async (context) => {
+  const target = new URL(`tcp://${genesis.getMember(0).client_address}`);
+  const sockets: Socket[] = [];
+  const proxy = createServer((socket) => {
+    const upstream = connect(Number(target.port), target.hostname);
+    sockets.push(...[socket, upstream].map((end) => end.on("error", () => {})));
+    socket.pipe(upstream).pipe(socket);
+  }).listen(0, "127.0.0.1");
+  context.after(() => {
+    sockets.forEach((socket) => socket.destroy());
+    proxy.close();
+  });
+  await once(proxy, "listening");
+  const address = `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const reader = await ValidatorConnection.open(genesis, readerCredentials, 0, address);
+  context.after(() => reader.close());
+  let isDropped = false;
+  setTimeout(() => {
+    isDropped = true;
+    sockets.forEach((socket) => socket.unpipe());
+  }, 4000);
+  await assert.rejects(reader.readEntries(1n << 40n, 3000).next(), /has not answered within timeoutMillis=3000/);
+  assert.ok(isDropped);
 });
 
 test("refuses another validator's certificate", OPTIONS, async () => {

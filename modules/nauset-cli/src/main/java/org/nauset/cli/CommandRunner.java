@@ -39,7 +39,7 @@ public final class CommandRunner {
                 .execute(arguments);
     }
 
-    private static String describeFailure(Throwable failure) {
+    public static String describeFailure(Throwable failure) {
         Throwable cause = failure.getCause();
         boolean isWrapper = failure instanceof ExecutionException
                 || failure instanceof CompletionException
@@ -60,7 +60,7 @@ public final class CommandRunner {
         return message;
     }
 
-    private static void printError(String commandName, String message) {
+    public static void printError(String commandName, String message) {
         System.err.println(commandName + ": " + message.replaceAll("\\p{Cntrl}+", " "));
     }
 }

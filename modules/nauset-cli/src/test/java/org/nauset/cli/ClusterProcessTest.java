@@ -9,10 +9,13 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +108,108 @@ class ClusterProcessTest {
                 .assertFailure("line 2 is not a valid receipt");
     }
 
+    /** The cases share one cluster, whose start takes longer than they do. */
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    void accountsForEverySubmittedLine() throws Exception {
+        checkEqualLinesOfTwoProcessesWithOneKey();
+        checkReportAfterSigterm();
+        checkReportAfterFailedWrite();
+        checkRefusalReason();
+    }
+
+    private void checkEqualLinesOfTwoProcessesWithOneKey() throws Exception {
+        List<String> names = List.of("first", "second");
+        List<Process> processes = List.of(
+                prepareSubmit("first", 0).start(), prepareSubmit("second", 0).start());
+        // Meanwhile both processes start, and wait for input.
+        CommandResult.runCommand(directory, "YQpi\n", "submit", "--base64", "--config", layout.getGatewayConfigFile(1))
+                .assertSuccess();
+        assertThat(decodePayloads(readEntries(0, 1))).containsExactly("a\nb");
+        for (Process process : processes) {
+            process.getOutputStream().write("pay 100 to 42\n".getBytes(UTF_8));
+            process.getOutputStream().close();
+        }
+        List<String> positions = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            positions.addAll(getField(
+                    CommandResult.waitForResult(directory.resolve(names.get(index)), processes.get(index))
+                            .assertSuccess(),
+                    "position"));
+        }
+        assertThat(positions).containsExactlyInAnyOrder("1", "2");
+    }
+
+    private void checkReportAfterSigterm() throws Exception {
+        Path inputFile = Files.writeString(directory.resolve("payments"), "pay\n".repeat(2_000_000));
+        Process process =
+                prepareSubmit("signal", 0).redirectInput(inputFile.toFile()).start();
+        while (Files.size(directory.resolve("signal/stdout")) == 0) {
+            assertThat(process.waitFor(20, TimeUnit.MILLISECONDS)).isFalse();
+        }
+        process.toHandle().destroy();
+        CommandResult result = CommandResult.waitForResult(directory.resolve("signal"), process)
+                .assertFailure("terminated by a signal");
+        long printedCount = result.output().lines().count();
+        // On a slow machine the last receipts miss the grace period, and their lines are named instead.
+        Matcher unprinted = Pattern.compile("; lines (\\d+) to").matcher(result.errors());
+        if (unprinted.find()) {
+            assertThat(Long.parseLong(unprinted.group(1))).isLessThanOrEqualTo(printedCount + 1);
+        } else {
+            result.assertFailure("nothing after line " + printedCount + " was submitted");
+            assertThat(getField(submitText(0, "next").assertSuccess(), "sequence"))
+                    .containsExactly(Long.toString(2 + printedCount));
+        }
+    }
+
+    private void checkReportAfterFailedWrite() throws Exception {
+        Process process = prepareSubmit("closed", 1)
+                .redirectInput(directory.resolve("payments").toFile())
+                .redirectOutput(ProcessBuilder.Redirect.PIPE)
+                .start();
+        process.getInputStream().close();
+        CommandResult result = CommandResult.waitForResult(directory.resolve("closed"), process);
+        long finalCount = Long.parseLong(getField(submitText(1, "next").assertSuccess(), "sequence")
+                        .getFirst())
+                - 1;
+        result.assertFailure(
+                "cannot write to standard output",
+                "lines 1 to " + finalCount + ", from sequence=1, are final",
+                "nothing after line " + finalCount + " was submitted");
+    }
+
+    private void checkRefusalReason() throws Exception {
+        runClusterCommand("stop").assertSuccess();
+        for (int validatorIndex = 0; validatorIndex < VALIDATOR_COUNT; validatorIndex++) {
+            Path configFile = layout.getValidatorConfigFile(validatorIndex);
+            Files.writeString(configFile, "min_free_disk_bytes = 1000000000000000\n" + Files.readString(configFile));
+            startValidator(validatorIndex);
+        }
+        while (!runReaderCommand("status", "--validator=0").output().contains("\"phase\":\"active\"")) {
+            assertThat(LocalCluster.open(layout.directory()).findProcesses()).hasSize(VALIDATOR_COUNT);
+        }
+        CommandResult result = CommandResult.runCommand(
+                directory, "pay", "submit", "--timeout-seconds=8", "--config", layout.getGatewayConfigFile(0));
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors()).contains("disk is nearly full", "lines 1 to 1", "may still become final");
+    }
+
+    private Process startValidator(int validatorIndex) throws IOException {
+        List<String> arguments = List.of(
+                "validator",
+                "run",
+                "--config",
+                layout.getValidatorConfigFile(validatorIndex).toString());
+        return ValidatorJvm.createProcessBuilder(
+                        List.of(), NausetCommand.class.getName(), arguments, layout.getLogFile(validatorIndex))
+                .start();
+    }
+
+    private ProcessBuilder prepareSubmit(String name, int gatewayIndex) throws IOException {
+        return CommandResult.createProcessBuilder(
+                directory.resolve(name), "submit", "--config", layout.getGatewayConfigFile(gatewayIndex));
+    }
+
     @Test
     void keepsEveryReceiptAfterSigkillOfAllValidatorsAndOneLostDisk() throws Exception {
         List<String> payloads =
@@ -141,11 +246,7 @@ class ClusterProcessTest {
         byte[] seed = SecretKeyFile.read(forkerConfigFile.resolveSibling("keys/validator.key"));
         TestLog.writeForkProof(layout.getDataDirectory(0), GenesisFile.read(layout.getGenesisFile()), 3, seed);
         // A muted validator never becomes ready, so cluster start would time out.
-        List<String> arguments = List.of(
-                "validator", "run", "--config", layout.getValidatorConfigFile(0).toString());
-        Process validator = ValidatorJvm.createProcessBuilder(
-                        List.of(), NausetCommand.class.getName(), arguments, layout.getLogFile(0))
-                .start();
+        Process validator = startValidator(0);
         while (runReaderCommand("status", "--validator=0").exitCode() != 0) {
             assertThat(validator.isAlive()).isTrue();
         }

@@ -20,26 +20,38 @@ record CommandResult(int exitCode, String output, String errors) {
     static CommandResult runCommand(Path directory, String input, Object... arguments)
             throws IOException, InterruptedException {
         Path inputFile = Files.writeString(directory.resolve("stdin"), input);
-        Path outputFile = directory.resolve("stdout");
-        Path errorFile = directory.resolve("stderr");
-        Process process = ValidatorJvm.createProcessBuilder(
+        Process process = createProcessBuilder(directory, arguments)
+                .redirectInput(inputFile.toFile())
+                .start();
+        return waitForResult(directory, process);
+    }
+
+    /** The input is a pipe, and the output goes to files in {@code directory}. */
+    static ProcessBuilder createProcessBuilder(Path directory, Object... arguments) throws IOException {
+        Path outputFile = Files.write(Files.createDirectories(directory).resolve("stdout"), new byte[0]);
+        return ValidatorJvm.createProcessBuilder(
                         List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + directory),
                         NausetCommand.class.getName(),
                         Arrays.stream(arguments).map(Object::toString).toList(),
                         outputFile)
                 .redirectErrorStream(false)
-                .redirectInput(inputFile.toFile())
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
                 .redirectOutput(outputFile.toFile())
-                .redirectError(errorFile.toFile())
-                .start();
+                .redirectError(directory.resolve("stderr").toFile());
+    }
+
+    static CommandResult waitForResult(Path directory, Process process) throws IOException, InterruptedException {
         try {
             assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES))
-                    .as("exit of %s", List.of(arguments))
+                    .as("exit of %s", process.info().commandLine())
                     .isTrue();
         } finally {
             process.destroy();
         }
-        return new CommandResult(process.exitValue(), Files.readString(outputFile), Files.readString(errorFile));
+        return new CommandResult(
+                process.exitValue(),
+                Files.readString(directory.resolve("stdout")),
+                Files.readString(directory.resolve("stderr")));
     }
 
     CommandResult assertSuccess() {

@@ -3,11 +3,10 @@ package org.nauset.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.query.HedgedCaller;
+import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.CallerRole;
@@ -31,14 +30,17 @@ import org.nauset.protocol.unit.ForkProof;
 public final class ClusterClient implements AutoCloseable {
     /** Covers a TLS handshake between continents in a JVM that has just started. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    /** Enough to ask each of 150 validators. */
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientContext context;
     private final Credentials credentials;
-    private final Set<ValidatorConnection> openConnections = ConcurrentHashMap.newKeySet();
+    private final HedgedCaller caller;
 
     public ClusterClient(ClientContext context, Credentials credentials) {
         this.context = context;
         this.credentials = credentials;
+        caller = new HedgedCaller(context, credentials);
     }
 
     /** The validator's own, unverified account. */
@@ -70,6 +72,8 @@ public final class ClusterClient implements AutoCloseable {
     /**
      * For a gateway: the verified receipt of its sequence number. Empty means that f + 1 validators have none yet, not
      * that there never will be one.
+     *
+     * @throws ClientException PRUNED if the number is final, but retention has deleted its receipt
      */
     public Optional<Receipt> findReceipt(long sequence) {
         credentials.checkRole(CallerRole.GATEWAY);
@@ -90,7 +94,7 @@ public final class ClusterClient implements AutoCloseable {
     /** Ends the calls in progress. */
     @Override
     public void close() {
-        openConnections.forEach(ValidatorConnection::close);
+        caller.close();
     }
 
     private static ClientIdentity decodeIdentity(int validatorIndex, GatewayRegistration reply, Digest clientId) {
@@ -106,29 +110,19 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     private <T> Optional<T> findValue(Function<ValidatorConnection, CompletableFuture<T>> query) {
-        ErrorTally errors = new ErrorTally(context.getGenesis());
-        int notFoundCount = 0;
-        for (int validatorIndex : context.listValidators(credentials)) {
-            try {
-                return Optional.of(callValidator(validatorIndex, query));
-            } catch (ClientException error) {
-                if (error.getCode() == ErrorCode.NOT_FOUND
-                        && ++notFoundCount > context.getGenesis().getFaultBound()) {
-                    return Optional.empty();
-                }
-                errors.addError(validatorIndex, error);
+        CallbackGuard.checkMayBlock("A ClusterClient query");
+        try {
+            return Optional.of(caller.callAnyValidator(query, QUERY_TIMEOUT, "no validator answered the query"));
+        } catch (ClientException error) {
+            if (error.getCode() == ErrorCode.NOT_FOUND) {
+                return Optional.empty();
             }
+            throw error;
         }
-        throw errors.createFailure("no validator answered the query");
     }
 
     private <T> T callValidator(int validatorIndex, Function<ValidatorConnection, CompletableFuture<T>> query) {
-        ValidatorConnection connection = context.openConnection(credentials, validatorIndex, context.selectEventLoop());
-        openConnections.add(connection);
-        try (connection) {
-            return ClientException.joinCall(query.apply(connection));
-        } finally {
-            openConnections.remove(connection);
-        }
+        CallbackGuard.checkMayBlock("A ClusterClient query");
+        return caller.callValidator(validatorIndex, query);
     }
 }

@@ -9,9 +9,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 
-/** Reads non-blank lines of bytes with bounded memory. Removes LF, CRLF and an initial UTF-8 byte-order mark. */
+/** Reads non-blank lines of bytes with bounded memory. Removes LF, CRLF and the UTF-8 byte-order mark of each concatenated file. */
 final class LineReader {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+    private static final int PREFIX_BYTES = 4096;
+    private static final String NUL_MESSAGE =
+            "has a NUL byte, like UTF-16 or binary data; expected UTF-8 text or Base64";
 
     private final InputStream input;
     private final int maxLineBytes;
@@ -28,20 +31,19 @@ final class LineReader {
 
     /** Returns the next non-blank line, or null at the end of the input. */
     byte @Nullable [] readLine() throws IOException {
+        if (lineNumber == 0) {
+            checkEncoding();
+        }
         while (!isAtEnd) {
             lineNumber++;
             int end = fillBuffer();
             int markLength = BYTE_ORDER_MARK.length;
-            boolean hasMark = lineNumber == 1
-                    && end >= markLength
-                    && Arrays.equals(buffer, 0, markLength, BYTE_ORDER_MARK, 0, markLength);
+            boolean hasMark = end >= markLength && Arrays.equals(buffer, 0, markLength, BYTE_ORDER_MARK, 0, markLength);
             int start = hasMark ? markLength : 0;
             if (end > start && buffer[end - 1] == '\r') {
                 end--;
             }
-            if (lineNumber == 1) {
-                checkFirstLine(end);
-            }
+            checkLine(end);
             if (end - start > maxLineBytes) {
                 throw new CommandException("line %s exceeds the limit of %s bytes".formatted(lineNumber, maxLineBytes));
             }
@@ -52,14 +54,32 @@ final class LineReader {
         return null;
     }
 
-    /** Either kind of file would become wrong payloads, and a final instruction cannot be withdrawn. */
-    private void checkFirstLine(int end) {
-        int firstCodeUnit = end < 2 ? 0 : Shorts.fromBytes(buffer[0], buffer[1]) & 0xffff;
+    /**
+     * Text in another encoding would become wrong payloads, and a final instruction cannot be withdrawn. A UTF-16 line
+     * may have no NUL before its first LF byte, so this checks all the input that has arrived.
+     */
+    private void checkEncoding() throws IOException {
+        byte[] prefix = new byte[PREFIX_BYTES];
+        input.mark(prefix.length);
+        int length = input.read(prefix);
+        input.reset();
+        int firstCodeUnit = Shorts.fromByteArray(prefix) & 0xffff;
         if (firstCodeUnit == 0xfeff || firstCodeUnit == 0xfffe) {
             throw new CommandException("the input starts with a UTF-16 byte-order mark; save it as UTF-8");
         }
-        if (isAtEnd && IntStream.range(0, end).anyMatch(index -> buffer[index] == '\r')) {
-            throw new CommandException("the input has CR line ends; expected LF or CRLF");
+        if (IntStream.range(0, length).anyMatch(index -> prefix[index] == 0)) {
+            throw new CommandException("the input " + NUL_MESSAGE);
+        }
+    }
+
+    private void checkLine(int end) {
+        for (int index = 0; index < end; index++) {
+            if (buffer[index] == 0) {
+                throw new CommandException("line " + lineNumber + " " + NUL_MESSAGE);
+            }
+            if (buffer[index] == '\r') {
+                throw new CommandException("line " + lineNumber + " has CR line ends; expected LF or CRLF");
+            }
         }
     }
 

@@ -1,139 +1,188 @@
 package org.nauset.cli.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.CommandRunner;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.client.SubmitReport.SubmittedLine;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
-import org.nauset.client.gateway.Submission;
+import org.nauset.client.internal.query.GatewayClaim;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Submits lines on one thread and prints their receipts on another, so that a receipt appears while the input is idle.
- * After a failure it submits no further line, but still prints the receipts of the lines already submitted.
+ * After a failure or a signal it submits no further line, and accounts for every line that it has submitted.
  */
 final class LineSubmitter {
     /** Lines without a printed receipt; at most 256 MiB with the default payload limit. */
     private static final int MAX_PENDING_LINES = 8192;
+    /** About one output buffer. After a failed write, these receipts count as not printed. */
+    private static final int MAX_UNFLUSHED_LINES = 32;
+    /** Above the promised latency, and below the 10 s after which container platforms send SIGKILL. */
+    private static final long SIGNAL_GRACE_SECONDS = 5;
+
+    private static final long POLL_MILLIS = 20;
 
     private final Gateway gateway;
-    private final LineReader input;
-    private final StandardOutput output;
-    private final Duration receiptTimeout;
-    private final BlockingQueue<InputEvent> events = new ArrayBlockingQueue<>(MAX_PENDING_LINES);
+    private final GatewayClaim claim;
+    private final LongSupplier highestFinalSequence;
+    private final PayloadReader input;
+    private final StandardOutput output = new StandardOutput();
+    private final Duration timeout;
+    private final BlockingQueue<SubmittedLine> pendingLines = new ArrayBlockingQueue<>(MAX_PENDING_LINES);
+    private final CountDownLatch printingEnd = new CountDownLatch(1);
 
-    // Guarded by this, so that the set of submitted lines is fixed once stopSubmitting has returned.
+    // Only the printing thread uses these fields.
+    private final List<SubmittedLine> unflushedLines = new ArrayList<>();
+    private boolean hasOutputFailed;
+
+    // Guarded by this, so that the set of submitted lines is fixed once isStopped is true.
+    private final SubmitReport report = new SubmitReport();
+    private long nextSequence;
     private boolean isStopped;
-    private long lastSubmittedLine;
+    private boolean isReported;
 
-    private sealed interface InputEvent {}
-
-    private record SubmittedLine(long lineNumber, Submission submission) implements InputEvent {}
-
-    private record InputEnd(@Nullable Exception failure) implements InputEvent {}
-
-    LineSubmitter(Gateway gateway, LineReader input, StandardOutput output, Duration receiptTimeout) {
+    /** @param highestFinalSequence of the gateway's receipts so far, whichever process submitted it; or -1 */
+    LineSubmitter(
+            Gateway gateway,
+            GatewayClaim claim,
+            long nextSequence,
+            LongSupplier highestFinalSequence,
+            PayloadReader input,
+            Duration timeout) {
         this.gateway = gateway;
+        this.claim = claim;
+        this.nextSequence = nextSequence;
+        this.highestFinalSequence = highestFinalSequence;
         this.input = input;
-        this.output = output;
-        this.receiptTimeout = receiptTimeout;
+        this.timeout = timeout;
     }
 
-    /** Returns when every line is final, and otherwise throws a {@link CommandException} that names the lines. */
-    void submitLines() throws InterruptedException {
+    /** Returns whether every line is final and printed. Otherwise it has named the other lines on standard error. */
+    boolean submitLines() throws InterruptedException {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::handleSignal, "nauset-signal"));
         Thread.ofPlatform().daemon().name("nauset-input").start(this::readInput);
-        List<String> failures = new ArrayList<>();
-        long endLine = Long.MAX_VALUE;
-        long lineNumber = 0;
-        while (lineNumber < endLine) {
-            if (events.isEmpty()) {
-                output.flush();
+        printReceipts();
+        flushOutput();
+        boolean hasFailed = reportFailure();
+        printingEnd.countDown();
+        return !hasFailed;
+    }
+
+    private void handleSignal() {
+        if (printingEnd.getCount() > 0) {
+            stopSubmitting("terminated by a signal");
+            if (!Uninterruptibles.awaitUninterruptibly(printingEnd, SIGNAL_GRACE_SECONDS, TimeUnit.SECONDS)) {
+                reportFailure();
             }
-            switch (events.take()) {
-                case SubmittedLine line -> {
-                    lineNumber = line.lineNumber();
-                    Outcome outcome = waitForOutcome(line);
-                    if (outcome.status() == Outcome.Status.FINAL) {
-                        output.writeLine(ReceiptJson.formatReceipt(outcome.receipt()));
-                    } else {
-                        failures.add("line %s will never be final (%s)".formatted(lineNumber, outcome.status()));
-                        endLine = stopSubmitting();
-                    }
-                }
-                case InputEnd(Exception failure) -> {
-                    if (failure != null) {
-                        failures.add(String.valueOf(failure.getMessage()));
-                    }
-                    endLine = lineNumber;
-                }
-            }
-        }
-        if (!failures.isEmpty()) {
-            throw new CommandException(
-                    "%s; nothing after line %s was submitted".formatted(String.join(", ", failures), endLine));
         }
     }
 
-    private Outcome waitForOutcome(SubmittedLine line) throws InterruptedException {
-        if (!line.submission().outcome().isDone()) {
-            output.flush();
+    private void printReceipts() throws InterruptedException {
+        long lineNumber = 0;
+        while (!isLastLine(lineNumber)) {
+            if (pendingLines.isEmpty()) {
+                flushOutput();
+            }
+            SubmittedLine line = pendingLines.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            if (line == null) {
+                continue;
+            }
+            lineNumber = line.lineNumber();
+            Outcome outcome = waitForOutcome(line);
+            if (outcome == null) {
+                return;
+            }
+            if (outcome.status() == Outcome.Status.FINAL) {
+                writeOutput(() -> {
+                    output.writeLine(ReceiptJson.formatReceipt(outcome.receipt()));
+                    unflushedLines.add(line);
+                });
+            } else if (!hasFailed()) {
+                stopSubmitting(
+                        outcome.status() == Outcome.Status.REVOKED
+                                ? "the gateway is revoked"
+                                : describeConflict(line.submission().sequence()));
+            }
+        }
+    }
+
+    /** Returns null, and stops submitting, if the outcome is unknown. */
+    private @Nullable Outcome waitForOutcome(SubmittedLine line) throws InterruptedException {
+        if (!line.submission().outcome().isDone() || unflushedLines.size() >= MAX_UNFLUSHED_LINES) {
+            flushOutput();
         }
         try {
-            return line.submission().outcome().get(receiptTimeout.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException | ExecutionException e) {
-            String reason = e.getCause() == null
-                    ? "no receipt within timeoutSeconds=" + receiptTimeout.toSeconds()
-                    : e.getCause().getMessage();
-            throw new CommandException(
-                    "%s; lines %s to %s, from sequence=%s, may still become final"
-                            .formatted(
-                                    reason,
-                                    line.lineNumber(),
-                                    stopSubmitting(),
-                                    line.submission().sequence()),
-                    e);
+            return line.submission().outcome().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            ClientException error = gateway.getLastError();
+            stopSubmitting("no receipt within timeoutSeconds=" + timeout.toSeconds()
+                    + (error == null ? "" : " (" + error.getMessage() + ")"));
+        } catch (ExecutionException e) {
+            stopSubmitting(CommandRunner.describeFailure(e));
+        }
+        return null;
+    }
+
+    private void flushOutput() {
+        writeOutput(() -> {
+            output.flush();
+            synchronized (this) {
+                unflushedLines.forEach(report::markPrinted);
+            }
+            unflushedLines.clear();
+        });
+    }
+
+    private void writeOutput(Runnable write) {
+        try {
+            if (!hasOutputFailed) {
+                write.run();
+            }
+        } catch (CommandException e) {
+            hasOutputFailed = true;
+            stopSubmitting(CommandRunner.describeFailure(e));
         }
     }
 
     private void readInput() {
         try {
-            events.put(new InputEnd(submitUntilFailure()));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private @Nullable Exception submitUntilFailure() throws InterruptedException {
-        try {
-            for (byte[] line = input.readLine(); line != null; line = input.readLine()) {
-                Submission submission = submitWhenPossible(Bytes.wrap(line));
-                if (submission == null) {
+            for (Bytes payload = input.readPayload(); payload != null; payload = input.readPayload()) {
+                SubmittedLine line = submitWhenPossible(payload);
+                if (line == null) {
                     break;
                 }
-                events.put(new SubmittedLine(input.getLineNumber(), submission));
+                pendingLines.put(line);
             }
-            return null;
-        } catch (IOException | RuntimeException e) {
-            return e;
+            synchronized (this) {
+                isStopped = true;
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            stopSubmitting(CommandRunner.describeFailure(e));
         }
     }
 
     /** Returns null if submission has been stopped. */
-    private @Nullable Submission submitWhenPossible(Bytes payload) {
+    private @Nullable SubmittedLine submitWhenPossible(Bytes payload) throws InterruptedException {
         while (true) {
             gateway.waitForCapacity().join();
+            claim.waitUntilHeld(timeout);
             try {
                 return submitUnlessStopped(payload);
             } catch (ClientException e) {
@@ -144,18 +193,43 @@ final class LineSubmitter {
         }
     }
 
-    private synchronized @Nullable Submission submitUnlessStopped(Bytes payload) {
+    private synchronized @Nullable SubmittedLine submitUnlessStopped(Bytes payload) {
         if (isStopped) {
             return null;
         }
-        Submission submission = gateway.submit(payload);
-        lastSubmittedLine = input.getLineNumber();
-        return submission;
+        // An application that uses the library takes no claim.
+        if (highestFinalSequence.getAsLong() >= nextSequence) {
+            throw new CommandException(describeConflict(highestFinalSequence.getAsLong()));
+        }
+        SubmittedLine line = new SubmittedLine(input.getLineNumber(), gateway.submit(payload));
+        nextSequence = line.submission().sequence() + 1;
+        report.addLine(line);
+        return line;
     }
 
-    /** Returns the number of the last line that was submitted. */
-    private synchronized long stopSubmitting() {
+    private static String describeConflict(long sequence) {
+        return "another process has used sequence=" + sequence + " of this gateway key";
+    }
+
+    private synchronized void stopSubmitting(String cause) {
         isStopped = true;
-        return lastSubmittedLine;
+        report.addCause(cause);
+    }
+
+    private synchronized boolean isLastLine(long lineNumber) {
+        return isStopped && lineNumber == report.getLastLineNumber();
+    }
+
+    private synchronized boolean hasFailed() {
+        return report.hasFailed();
+    }
+
+    /** Prints the failure once, and returns whether there is one. */
+    private synchronized boolean reportFailure() {
+        if (report.hasFailed() && !isReported) {
+            CommandRunner.printError("nauset", report.formatFailure());
+        }
+        isReported = true;
+        return report.hasFailed();
     }
 }

@@ -2,17 +2,20 @@ package org.nauset.cli.client;
 
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.nauset.cli.ConfigOption;
-import org.nauset.cli.StandardOutput;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.internal.query.GatewayClaim;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.MalformedException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -28,8 +31,14 @@ public final class SubmitCommand implements Callable<Integer> {
             names = "--timeout-seconds",
             defaultValue = "120",
             paramLabel = "S",
-            description = "The limit of the wait for a quorum at the start, and for each receipt. Default: 120.")
+            description =
+                    "The limit of the wait for a quorum and for the key at the start, and for each receipt. Default: 120.")
     int timeoutSeconds;
+
+    @Option(names = "--base64", description = "Each line is one payload in Base64, for binary or multi-line payloads.")
+    boolean isBase64;
+
+    private final AtomicLong highestFinalSequence = new AtomicLong(-1);
 
     @Override
     public Integer call() throws InterruptedException {
@@ -38,15 +47,23 @@ public final class SubmitCommand implements Callable<Integer> {
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
-            GatewayStart start = GatewayStart.discover(context, credentials, timeout);
             GatewaySettings settings = GatewaySettings.fromConfig(config).withOrdered(true);
-            try (Gateway gateway = Gateway.open(context, credentials, settings, start, receipt -> {});
-                    StandardOutput output = new StandardOutput()) {
-                LineReader input = new LineReader(
-                        System.in, context.getGenesis().parameters().maxPayloadBytes());
-                new LineSubmitter(gateway, input, output, timeout).submitLines();
+            PayloadReader input = new PayloadReader(
+                    System.in, context.getGenesis().parameters().maxPayloadBytes(), isBase64);
+            try (GatewayClaim claim = GatewayClaim.acquire(context, credentials, timeout)) {
+                GatewayStart start = GatewayStart.discover(context, credentials, timeout);
+                try (Gateway gateway = Gateway.open(context, credentials, settings, start, this::recordReceipt)) {
+                    LineSubmitter submitter = new LineSubmitter(
+                            gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout);
+                    return submitter.submitLines() ? ExitCode.OK : ExitCode.SOFTWARE;
+                }
             }
         }
-        return 0;
+    }
+
+    private void recordReceipt(Receipt receipt) {
+        if (!receipt.leaf().kind().isRegistration()) {
+            highestFinalSequence.accumulateAndGet(receipt.leaf().sequence(), Math::max);
+        }
     }
 }

@@ -8,6 +8,7 @@ import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.member.MemberClient;
@@ -18,6 +19,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.grpc.ErrorCode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,7 +57,11 @@ public final class MemberCommand {
             MemberClient member = new MemberClient(context, config.readCredentials(CallerRole.MEMBER));
             ClientIdentity identity = ClientFiles.readIdentity(
                     identityFile, context.getSigningContext().clusterId());
-            member.enrolClient(identity, options.getTimeout()).ifPresent(MemberCommand::printReceipt);
+            member.enrolClient(identity, options.getTimeout())
+                    .ifPresentOrElse(
+                            MemberCommand::printReceipt,
+                            () -> System.err.println(
+                                    "There is no receipt: the genesis file lists the client, or retention has deleted it."));
             printOutcome("Enrolled", identity);
         }
     }
@@ -75,7 +81,14 @@ public final class MemberCommand {
                     ? findClient(context, credentials, Digest.decode(Bytes.parseHex(client)))
                     : ClientFiles.readIdentity(
                             Path.of(client), context.getSigningContext().clusterId());
-            printReceipt(member.revokeClient(identity, options.getTimeout()));
+            try {
+                printReceipt(member.revokeClient(identity, options.getTimeout()));
+            } catch (ClientException e) {
+                if (e.getCode() != ErrorCode.PRUNED) {
+                    throw e;
+                }
+                System.err.println("There is no receipt: retention has deleted it.");
+            }
             printOutcome("Revoked", identity);
         }
     }

@@ -20,6 +20,7 @@ class LineReaderTest {
             strings = {
                 "abcd\n é\n",
                 "abcd\n é",
+                "\uFEFFabcd\n\uFEFF é",
                 "abcd\n \t\r\n é\n  ",
                 "\uFEFFabcd\r\n é\r\n",
                 "\uFEFF\r\n\nabcd\r\n\r\n é\n\n"
@@ -36,6 +37,34 @@ class LineReaderTest {
                 .hasMessageContaining("CR line ends");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE"})
+    void refusesAWideEncodingWithoutAMarkBeforeTheFirstLine(String charsetName) {
+        for (String text : List.of("a\r\nb\r\n", "支上\n")) {
+            assertThatThrownBy(
+                            () -> new LineReader(new ByteArrayInputStream(text.getBytes(charsetName)), 100).readLine())
+                    .hasMessageContaining("UTF-16");
+        }
+    }
+
+    @Test
+    void refusesCrOrNulInAnyLine() {
+        assertThatThrownBy(() -> readLines(new ByteArrayInputStream("a\nb\rc\n".getBytes(UTF_8))))
+                .hasMessageContaining("line 2 has CR line ends");
+        assertThatThrownBy(() -> readLines(new ByteArrayInputStream(("a\n".repeat(5000) + "b\0\n").getBytes(UTF_8))))
+                .hasMessageContaining("line 5001 has a NUL byte");
+    }
+
+    @Test
+    void decodesBase64UpToThePayloadLimit() throws IOException {
+        PayloadReader reader = new PayloadReader(
+                new ByteArrayInputStream("AAoN/w==\r\n YQ \nAAAAAAA=\npay A\n".getBytes(UTF_8)), 4, true);
+        assertThat(reader.readPayload().toHex()).isEqualTo("000a0dff");
+        assertThat(reader.readPayload().toHex()).isEqualTo("61");
+        assertThatThrownBy(reader::readPayload).hasMessage("line 3 has payloadBytes=5; expected at most 4");
+        assertThatThrownBy(reader::readPayload).hasMessageStartingWith("line 4 is not standard Base64");
+    }
+
     @Test
     void namesTheLineThatIsTooLong() {
         assertThatThrownBy(() -> readLines(new ByteArrayInputStream("a\n\nabcde\n".getBytes(UTF_8))))
@@ -44,7 +73,8 @@ class LineReaderTest {
 
     @Test
     void stopsReadingAtTheLimit() {
-        ByteArrayInputStream input = new ByteArrayInputStream(new byte[1 << 20]);
+        ByteArrayInputStream input =
+                new ByteArrayInputStream("x".repeat(1 << 20).getBytes(UTF_8));
         assertThatThrownBy(() -> readLines(input)).hasMessageContaining("line 1 exceeds");
         assertThat(input.available()).isGreaterThan(1 << 19);
     }

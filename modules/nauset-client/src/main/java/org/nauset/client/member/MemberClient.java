@@ -1,17 +1,12 @@
 package org.nauset.client.member;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.transport.ErrorTally;
-import org.nauset.client.internal.transport.ValidatorConnection;
-import org.nauset.protocol.api.ApiErrors;
-import org.nauset.protocol.api.ApiMessages;
+import org.nauset.client.internal.query.HedgedCaller;
+import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
@@ -19,20 +14,12 @@ import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
-import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.GatewayRegistration;
-import org.nauset.protocol.grpc.GetGatewayRequest;
-import org.nauset.protocol.grpc.NausetGrpc;
-import org.nauset.protocol.grpc.ReceiptBatch;
-import org.nauset.protocol.grpc.SubmitRequest;
 
 /** Enrols and revokes a member's gateways and readers. Calls block, and are safe to repeat. Thread-safe. */
 public final class MemberClient {
-    /** How long one validator gets to make a registration final; a few times the usual latency. */
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
-
-    private static final long POLL_INTERVAL_MILLIS = 100;
+    /** A shorter pass over the validators would only replace the known cause with a timeout. */
+    private static final Duration MIN_PASS_TIME = Duration.ofMillis(500);
 
     private final ClientContext context;
     private final Credentials credentials;
@@ -53,7 +40,8 @@ public final class MemberClient {
     }
 
     /**
-     * Returns the verified receipt of the first enrolment, or empty if the genesis file lists the client.
+     * Returns the verified receipt of the first enrolment, or empty if the client is enrolled without one: the
+     * genesis file lists it, or retention has deleted the receipt.
      *
      * @throws ClientException REVOKED or REGISTRY_FULL; or UNAVAILABLE, after which it may still become final
      */
@@ -62,7 +50,15 @@ public final class MemberClient {
         if (context.getGenesis().initialClients().contains(identity)) {
             return Optional.empty();
         }
-        Receipt receipt = registerClient(EntryKind.ENROLMENT, identity, timeout);
+        Receipt receipt;
+        try {
+            receipt = registerClient(EntryKind.ENROLMENT, identity, timeout);
+        } catch (ClientException error) {
+            if (error.getCode() == ErrorCode.PRUNED) {
+                return Optional.empty();
+            }
+            throw error;
+        }
         if (receipt.leaf().kind() == EntryKind.REVOCATION) {
             throw new ClientException(
                     ErrorCode.REVOKED,
@@ -75,7 +71,8 @@ public final class MemberClient {
     /**
      * Returns the verified receipt of the first revocation.
      *
-     * @throws ClientException REGISTRY_FULL; or UNAVAILABLE, after which it may still become final
+     * @throws ClientException PRUNED if the client is revoked, but retention has deleted the receipt; REGISTRY_FULL;
+     *     or UNAVAILABLE, after which it may still become final
      */
     public Receipt revokeClient(ClientIdentity identity, Duration timeout) {
         checkIdentity(identity);
@@ -95,80 +92,25 @@ public final class MemberClient {
     }
 
     private Receipt registerClient(EntryKind kind, ClientIdentity identity, Duration timeout) {
+        CallbackGuard.checkMayBlock("A MemberClient call");
         Envelope envelope =
                 Envelope.signRegistration(context.getSigningContext(), credentials.getKey(), kind, identity);
-        ErrorTally errors = new ErrorTally(context.getGenesis());
-        List<Integer> validators = context.listValidators(credentials);
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        for (int attemptIndex = 0;
-                deadlineNanos - System.nanoTime() > 0 && errors.findConclusiveError() == null;
-                attemptIndex++) {
-            int validatorIndex = validators.get(attemptIndex % validators.size());
-            long attemptNanos = Math.min(ATTEMPT_TIMEOUT.toNanos(), deadlineNanos - System.nanoTime());
-            try (ValidatorConnection connection =
-                    context.openConnection(credentials, validatorIndex, context.selectEventLoop())) {
-                return submitAndPoll(connection, envelope, System.nanoTime() + attemptNanos);
+        long startNanos = System.nanoTime();
+        Duration remainingTime = timeout;
+        while (true) {
+            try (HedgedCaller caller = new HedgedCaller(context, credentials)) {
+                return caller.callAnyValidator(
+                        connection -> new RegistrationAttempt(context, connection, envelope).submitEnvelope(),
+                        remainingTime,
+                        "no receipt within timeoutMillis=" + timeout.toMillis());
             } catch (ClientException error) {
-                errors.addError(validatorIndex, error);
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-                break;
+                remainingTime = timeout.minusNanos(System.nanoTime() - startNanos);
+                if (error.getCode() != ErrorCode.UNAVAILABLE
+                        || remainingTime.compareTo(MIN_PASS_TIME) < 0
+                        || Thread.currentThread().isInterrupted()) {
+                    throw error;
+                }
             }
         }
-        throw errors.createFailure("no receipt within timeoutMillis=" + timeout.toMillis());
-    }
-
-    private Receipt submitAndPoll(ValidatorConnection connection, Envelope envelope, long deadlineNanos)
-            throws InterruptedException {
-        AtomicReference<@Nullable ClientException> rejection = new AtomicReference<>();
-        int validatorIndex = connection.getValidatorIndex();
-        connection
-                .startStream(
-                        NausetGrpc.getSubmitMethod(),
-                        response -> response.getResultsList().stream()
-                                .filter(EnvelopeResult::hasError)
-                                .forEach(result -> rejection.set(
-                                        ClientException.createForValidator(validatorIndex, result.getError()))),
-                        error -> rejection.compareAndSet(null, error))
-                .sendMessage(SubmitRequest.newBuilder()
-                        .addEnvelopes(ApiMessages.toByteString(envelope.getEncoded()))
-                        .build());
-        while (deadlineNanos - System.nanoTime() > 0) {
-            Thread.sleep(POLL_INTERVAL_MILLIS);
-            ClientException error = rejection.get();
-            Receipt receipt = findReceipt(connection, envelope);
-            if (receipt != null) {
-                return receipt;
-            }
-            if (error != null) {
-                throw error;
-            }
-        }
-        throw ClientException.createForValidator(
-                validatorIndex, ApiErrors.createError(ErrorCode.UNAVAILABLE, "the registration is not final yet"));
-    }
-
-    /** Returns the receipt of the subject's revocation, or else that of the envelope; null if there is neither. */
-    private @Nullable Receipt findReceipt(ValidatorConnection connection, Envelope envelope) {
-        GetGatewayRequest request = GetGatewayRequest.newBuilder()
-                .setClientId(ApiMessages.toByteString(envelope.getClientId().toBytes()))
-                .build();
-        GatewayRegistration reply;
-        try {
-            reply = ClientException.joinCall(
-                    connection.callUnary(NausetGrpc.getGetGatewayMethod(), request, ATTEMPT_TIMEOUT));
-        } catch (ClientException error) {
-            if (error.getCode() == ErrorCode.NOT_FOUND) {
-                return null;
-            }
-            throw error;
-        }
-        EntryKind kind = reply.hasRevocation() ? EntryKind.REVOCATION : envelope.getKind();
-        ReceiptBatch batch = kind == EntryKind.REVOCATION ? reply.getRevocation() : reply.getEnrolment();
-        if (batch.getProofsCount() == 0) {
-            return null;
-        }
-        return ClientException.joinCall(connection.verifyReceipt(
-                context, batch, leaf -> leaf.kind() == kind && leaf.clientId().equals(envelope.getClientId())));
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.BlsKeys;
@@ -50,13 +51,22 @@ public final class ReceiptVerifier {
 
     /** Completes with whether the signature is valid. Concurrent callers share one check, which runs on executor. */
     public CompletableFuture<Boolean> verifyCheckpointAsync(Checkpoint checkpoint, Executor executor) {
+        // A caller that completed the cached future, as orTimeout does, would decide the verdict for all others.
+        return findVerdict(checkpoint, executor).copy();
+    }
+
+    private CompletableFuture<Boolean> findVerdict(Checkpoint checkpoint, Executor executor) {
         CompletableFuture<Boolean> cached = verdicts.get(checkpoint);
         if (cached != null) {
             return cached;
         }
         CompletableFuture<Boolean> verdict = new CompletableFuture<>();
         cached = verdicts.putIfAbsent(checkpoint, verdict);
-        return cached != null ? cached : verdict.completeAsync(() -> isSignatureValid(checkpoint), executor);
+        try {
+            return cached != null ? cached : verdict.completeAsync(() -> isSignatureValid(checkpoint), executor);
+        } catch (RejectedExecutionException exception) {
+            return verdict.completeAsync(() -> isSignatureValid(checkpoint), Runnable::run);
+        }
     }
 
     private boolean isSignatureValid(Checkpoint checkpoint) {

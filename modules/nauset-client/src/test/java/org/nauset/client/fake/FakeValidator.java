@@ -77,6 +77,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private int queuedCount;
     private int cutOffBlockCount;
     private long cutOffNanos;
+    private volatile long firstRetainedPosition;
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
     private volatile boolean hasBacklog;
@@ -117,6 +118,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     public void setMutedValidators(List<Integer> mutedValidators) {
         this.mutedValidators = mutedValidators;
+    }
+
+    public void setFirstRetainedPosition(long firstRetainedPosition) {
+        this.firstRetainedPosition = firstRetainedPosition;
     }
 
     /** Closes all connections. Accepted envelopes may still be ordered. */
@@ -190,6 +195,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void readEntries(ReadEntriesRequest request, StreamObserver<EntryChunk> responses) {
+        if (request.getFromPosition() < firstRetainedPosition && behavior != Behavior.SILENT) {
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test")));
+            return;
+        }
         AtomicInteger blockIndex = new AtomicInteger(behavior == Behavior.SKIP_FIRST ? 1 : 0);
         addStream(responses, () -> {
             while (blockIndex.get() < ledger.getBlocks().size()) {
@@ -238,8 +247,12 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 responses,
                 () -> Optional.ofNullable(ledger.findClient(clientId)).map(client -> {
                     GatewayRegistration.Builder reply = GatewayRegistration.newBuilder()
-                            .setIdentity(ApiMessages.toByteString(client.identity.encode()));
+                            .setIdentity(ApiMessages.toByteString(client.identity.encode()))
+                            .setIsRevoked(client.isRevoked);
                     for (Receipt receipt : client.receipts) {
+                        if (receipt.leaf().position() < firstRetainedPosition) {
+                            continue;
+                        }
                         if (receipt.leaf().kind() == EntryKind.ENROLMENT) {
                             reply.setEnrolment(ApiMessages.encodeReceipts(List.of(alterReceipt(receipt))));
                         } else if (receipt.leaf().kind() == EntryKind.REVOCATION) {
@@ -262,6 +275,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             return Optional.of(ValidatorStatus.newBuilder()
                     .setValidatorIndex(validatorIndex)
                     .setPhase(ValidatorStatus.Phase.ACTIVE)
+                    .setFirstRetainedPosition(firstRetainedPosition)
                     .setCertifiedHeight(
                             blocks.isEmpty() ? 0 : blocks.get(blocks.size() - 1).getHeight())
                     .addAllMutedValidators(mutedValidators)

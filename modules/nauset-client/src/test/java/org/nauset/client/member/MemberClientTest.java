@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
@@ -16,6 +18,7 @@ import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
+import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
@@ -23,6 +26,50 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.ClientIdentity;
 
 class MemberClientTest {
+    @Test
+    void repeatsRegistrationsAfterRetentionHasDeletedTheirReceipts() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            MemberClient member = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(1));
+            ClientIdentity identity = Credentials.create(CallerRole.GATEWAY, 1, new byte[32])
+                    .getCaller()
+                    .toIdentity();
+            assertThat(member.enrolClient(identity, FakeCluster.TIMEOUT)).isPresent();
+            cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(1));
+            assertThat(member.enrolClient(identity, FakeCluster.TIMEOUT)).isEmpty();
+
+            assertThat(member.revokeClient(identity, FakeCluster.TIMEOUT).leaf().position())
+                    .isOne();
+            cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(2));
+            assertThatThrownBy(() -> member.revokeClient(identity, FakeCluster.TIMEOUT))
+                    .hasMessageStartingWith("PRUNED")
+                    .hasMessageContaining("is revoked");
+            assertThatThrownBy(() -> member.enrolClient(identity, FakeCluster.TIMEOUT))
+                    .hasMessageStartingWith("REVOKED");
+        }
+    }
+
+    @Test
+    void refusesEveryBlockingCallOnAnEventLoop() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1);
+                ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getGatewayCredentials(0));
+                EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            MemberClient member = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0));
+            ClientIdentity identity =
+                    cluster.getGatewayCredentials(0).getCaller().toIdentity();
+            List<Runnable> calls = List.of(
+                    () -> client.getStatus(0),
+                    () -> client.findReceipt(0),
+                    () -> reader.readBlock(FakeCluster.TIMEOUT),
+                    () -> member.revokeClient(identity, FakeCluster.TIMEOUT));
+            for (Runnable call : calls) {
+                assertThat(CompletableFuture.runAsync(call, cluster.getContext().selectEventLoop()))
+                        .failsWithin(FakeCluster.TIMEOUT)
+                        .withThrowableThat()
+                        .withCauseInstanceOf(IllegalStateException.class);
+            }
+        }
+    }
+
     @Test
     void enrolsAndRevokesAGatewayDespiteForgedReceipts() throws IOException {
         try (FakeCluster cluster = new FakeCluster(4, 1)) {

@@ -100,6 +100,23 @@ class EntryReaderTest {
     }
 
     @Test
+    void findsTheOneValidatorThatRetainsAPosition() {
+        cluster.getValidators().subList(0, 3).forEach(validator -> validator.setFirstRetainedPosition(10));
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            assertThat(readEntries(reader, 20)).isEqualTo(cluster.getLedger().getEntries());
+        }
+    }
+
+    @Test
+    void reportsAPrunedPositionAlthoughItsSourceIsSilent() {
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(10));
+        cluster.getValidator(0).setBehavior(Behavior.SILENT);
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+        }
+    }
+
+    @Test
     void throwsAfterItIsClosed() {
         EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0);
         readEntries(reader, 1);

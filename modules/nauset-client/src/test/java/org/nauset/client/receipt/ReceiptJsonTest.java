@@ -59,6 +59,12 @@ class ReceiptJsonTest {
             }
             ReceiptVerifier otherCluster = new ReceiptVerifier(
                     DealtCluster.dealLocalCluster(4, 1, new Random(2)).genesis());
+            // Completing the returned future must not decide the cached verdict.
+            List<Runnable> checks = new ArrayList<>();
+            otherCluster
+                    .verifyCheckpointAsync(receipt.checkpoint(), checks::add)
+                    .complete(true);
+            checks.forEach(Runnable::run);
             assertThatThrownBy(() -> ReceiptJson.verifyLine(line, otherCluster)).hasMessageContaining("signature");
         }
     }

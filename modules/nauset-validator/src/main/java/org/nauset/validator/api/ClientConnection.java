@@ -91,6 +91,11 @@ final class ClientConnection {
         return remoteAddress;
     }
 
+    /** Thread-safe. */
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
     EventExecutor getEventLoop() {
         return channel.eventLoop();
     }

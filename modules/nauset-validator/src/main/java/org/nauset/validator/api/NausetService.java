@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import com.google.common.base.Ticker;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     private final ApiContext context;
     private final BlockFeed feed;
+    private final GatewayClaims claims = new GatewayClaims(Ticker.systemTicker());
     private final ServiceExecutors executors;
     /** One per event loop. */
     private final Map<Executor, VerificationBudget> verificationBudgets = new ConcurrentHashMap<>();
@@ -94,6 +96,9 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                     .setLowestOpenSequence(gateway.lowestOpenSequence())
                     .setNextOrdinal(gateway.nextOrdinal())
                     .setIsRevoked(gateway.isRevoked())
+                    .setIsClaimedByOther(request.getClaimId() != 0
+                            && !claims.tryGrant(
+                                    session.getClientId(), request.getClaimId(), session.connection()::isOpen))
                     .build();
         });
     }

@@ -1,0 +1,48 @@
+package org.nauset.cli.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
+import org.nauset.protocol.encoding.Bytes;
+
+/** Reads one payload per line, as text or in Base64. */
+final class PayloadReader {
+    private final LineReader lines;
+    private final int maxPayloadBytes;
+    private final boolean isBase64;
+
+    PayloadReader(InputStream input, int maxPayloadBytes, boolean isBase64) {
+        // Base64 needs four thirds of the size, and may be padded with spaces.
+        lines = new LineReader(input, isBase64 ? 2 * maxPayloadBytes + 4 : maxPayloadBytes);
+        this.maxPayloadBytes = maxPayloadBytes;
+        this.isBase64 = isBase64;
+    }
+
+    /** Returns null at the end of the input. */
+    @Nullable
+    Bytes readPayload() throws IOException {
+        byte[] line = lines.readLine();
+        return line == null ? null : Bytes.wrap(isBase64 ? decodeBase64(line) : line);
+    }
+
+    long getLineNumber() {
+        return lines.getLineNumber();
+    }
+
+    private byte[] decodeBase64(byte[] line) {
+        byte[] payload;
+        try {
+            payload = Base64.getDecoder().decode(new String(line, StandardCharsets.ISO_8859_1).strip());
+        } catch (IllegalArgumentException e) {
+            throw new CommandException("line " + getLineNumber() + " is not standard Base64: " + e.getMessage(), e);
+        }
+        if (payload.length > maxPayloadBytes) {
+            throw new CommandException("line %s has payloadBytes=%s; expected at most %s"
+                    .formatted(getLineNumber(), payload.length, maxPayloadBytes));
+        }
+        return payload;
+    }
+}

@@ -1,0 +1,77 @@
+package org.nauset.cli.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.client.gateway.Submission;
+
+/** Accounts for every submitted line whose receipt has not reached standard output. Not thread-safe. */
+final class SubmitReport {
+    record SubmittedLine(long lineNumber, Submission submission) {}
+
+    /** In input order. */
+    private final Deque<SubmittedLine> unprintedLines = new ArrayDeque<>();
+
+    private final List<String> causes = new ArrayList<>();
+    private long lastLineNumber;
+
+    void addLine(SubmittedLine line) {
+        unprintedLines.add(line);
+        lastLineNumber = line.lineNumber();
+    }
+
+    void markPrinted(SubmittedLine line) {
+        unprintedLines.remove(line);
+    }
+
+    void addCause(String cause) {
+        causes.add(cause);
+    }
+
+    boolean hasFailed() {
+        return !causes.isEmpty();
+    }
+
+    long getLastLineNumber() {
+        return lastLineNumber;
+    }
+
+    /** The causes, and the present state of each run of unprinted lines. */
+    String formatFailure() {
+        List<String> parts = new ArrayList<>(causes);
+        List<SubmittedLine> lines = List.copyOf(unprintedLines);
+        List<String> states = lines.stream().map(SubmitReport::describeState).toList();
+        int startIndex = 0;
+        for (int index = 0; index < lines.size(); index++) {
+            if (index + 1 == lines.size() || !states.get(index + 1).equals(states.get(index))) {
+                SubmittedLine first = lines.get(startIndex);
+                parts.add("lines %s to %s, from sequence=%s, %s"
+                        .formatted(
+                                first.lineNumber(),
+                                lines.get(index).lineNumber(),
+                                first.submission().sequence(),
+                                states.get(index)));
+                startIndex = index + 1;
+            }
+        }
+        parts.add(
+                lastLineNumber == 0
+                        ? "nothing was submitted"
+                        : "nothing after line " + lastLineNumber + " was submitted");
+        return String.join("; ", parts);
+    }
+
+    private static String describeState(SubmittedLine line) {
+        Future<Outcome> outcome = line.submission().outcome();
+        if (outcome.state() != Future.State.SUCCESS) {
+            return "may still become final";
+        }
+        Outcome.Status status = outcome.resultNow().status();
+        return status == Outcome.Status.FINAL
+                ? "are final, but their receipts may be missing from the output"
+                : "will never be final (" + status + ")";
+    }
+}

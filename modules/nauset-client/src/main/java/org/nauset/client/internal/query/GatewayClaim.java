@@ -1,0 +1,174 @@
+package org.nauset.client.internal.query;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.routing.Backoff;
+import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetGatewayStatusRequest;
+import org.nauset.protocol.grpc.NausetGrpc;
+
+/**
+ * One process's exclusive use of a gateway key, for tools without saved state. Two processes that sign equal payloads
+ * under one sequence number get the same receipt, so no receipt can tell them apart. Instead, each validator grants a key
+ * to one claim at a time, and a claim needs a quorum. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The callback reads both results and failures.
+public final class GatewayClaim implements AutoCloseable {
+    private static final long RENEWAL_MILLIS = 1000;
+    /** From the request, and below the 10 s for which a validator keeps a grant. */
+    private static final Duration GRANT_VALIDITY = Duration.ofSeconds(8);
+
+    private static final long INITIAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ClientContext context;
+    private final Credentials credentials;
+    /** Never 0, which means no claim. */
+    private final long claimId = new SecureRandom().nextLong() | 1;
+
+    // The monitor of this object guards these fields. The keys are validator indexes.
+    private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
+    private final Map<Integer, Long> grantNanos = new HashMap<>();
+    private final Set<Integer> denyingValidators = new HashSet<>();
+    private final ErrorTally errors;
+    private boolean isClosed;
+
+    private GatewayClaim(ClientContext context, Credentials credentials) {
+        this.context = context;
+        this.credentials = credentials;
+        errors = new ErrorTally(context.getGenesis());
+    }
+
+    /**
+     * Waits until no other process holds the key, and a quorum has granted it.
+     *
+     * @throws ClientException if that takes longer than timeout, or the key is not enrolled
+     */
+    public static GatewayClaim acquire(ClientContext context, Credentials credentials, Duration timeout)
+            throws InterruptedException {
+        credentials.checkRole(CallerRole.GATEWAY);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (int attemptIndex = 0; ; attemptIndex++) {
+            GatewayClaim claim = new GatewayClaim(context, credentials);
+            boolean isGranted = false;
+            try {
+                context.listValidators(credentials).forEach(claim::requestGrant);
+                isGranted = claim.waitForQuorum(deadlineNanos);
+            } finally {
+                if (!isGranted) {
+                    // Contenders may have split the validators, so each releases its grants.
+                    claim.close();
+                }
+            }
+            if (isGranted) {
+                return claim;
+            }
+            long delayNanos = Backoff.computeDelayNanos(INITIAL_RETRY_NANOS, attemptIndex, MAX_RETRY_NANOS);
+            if (deadlineNanos - System.nanoTime() < 2 * delayNanos) {
+                throw createContentionError();
+            }
+            TimeUnit.NANOSECONDS.sleep(delayNanos);
+        }
+    }
+
+    /**
+     * Returns at once while a quorum's grants are recent, and otherwise waits for their renewal.
+     *
+     * @throws ClientException if another process has taken the key, or no quorum answers within timeout
+     */
+    public void waitUntilHeld(Duration timeout) throws InterruptedException {
+        if (!waitForQuorum(System.nanoTime() + timeout.toNanos())) {
+            throw createContentionError();
+        }
+    }
+
+    /** A validator releases the key when the connection closes. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        connections.values().forEach(ValidatorConnection::close);
+    }
+
+    private static ClientException createContentionError() {
+        return new ClientException(ErrorCode.UNAVAILABLE, "another process is submitting with this gateway key");
+    }
+
+    /** Returns false if another process contends for the key. */
+    private synchronized boolean waitForQuorum(long deadlineNanos) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        int quorumSize = context.getGenesis().getQuorumSize();
+        for (long nowNanos = startNanos; countGrants(nowNanos) < quorumSize; nowNanos = System.nanoTime()) {
+            // Up to f denials may be lies, so they count only once all other validators have had time to answer.
+            int toleratedCount = nowNanos - startNanos < GRANT_VALIDITY.toNanos()
+                    ? context.getGenesis().getFaultBound()
+                    : 0;
+            if (denyingValidators.size() > toleratedCount) {
+                return false;
+            }
+            if (nowNanos - deadlineNanos >= 0 || errors.findConclusiveError() != null) {
+                throw errors.createFailure("replyCount=" + countGrants(nowNanos)
+                        + " within the timeout; expected quorumSize=" + quorumSize);
+            }
+            wait(RENEWAL_MILLIS);
+        }
+        return true;
+    }
+
+    private int countGrants(long nowNanos) {
+        int grantCount = 0;
+        for (long requestNanos : grantNanos.values()) {
+            grantCount += nowNanos - requestNanos < GRANT_VALIDITY.toNanos() ? 1 : 0;
+        }
+        return grantCount;
+    }
+
+    private synchronized void requestGrant(int validatorIndex) {
+        if (isClosed) {
+            return;
+        }
+        ValidatorConnection connection = connections.computeIfAbsent(
+                validatorIndex, index -> context.openConnection(credentials, index, context.selectEventLoop()));
+        long requestNanos = System.nanoTime();
+        CompletableFuture<GatewayStatus> reply = connection.callUnary(
+                NausetGrpc.getGetGatewayStatusMethod(),
+                GetGatewayStatusRequest.newBuilder().setClaimId(claimId).build(),
+                GRANT_VALIDITY);
+        reply.whenComplete((result, failure) -> handleReply(connection, requestNanos, reply));
+    }
+
+    private synchronized void handleReply(
+            ValidatorConnection connection, long requestNanos, CompletableFuture<GatewayStatus> reply) {
+        if (isClosed) {
+            return;
+        }
+        int validatorIndex = connection.getValidatorIndex();
+        denyingValidators.remove(validatorIndex);
+        grantNanos.remove(validatorIndex);
+        try {
+            if (ClientException.joinCall(reply).getIsClaimedByOther()) {
+                denyingValidators.add(validatorIndex);
+            } else {
+                grantNanos.put(validatorIndex, requestNanos);
+            }
+        } catch (ClientException error) {
+            errors.addError(validatorIndex, error);
+            connections.remove(validatorIndex);
+            connection.close();
+        }
+        notifyAll();
+        context.selectEventLoop().schedule(() -> requestGrant(validatorIndex), RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+}

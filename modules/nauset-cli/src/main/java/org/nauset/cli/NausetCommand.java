@@ -15,6 +15,7 @@ import org.nauset.cli.enrolment.ClientCommand;
 import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.validator.ValidatorCommand;
 import org.nauset.validator.config.SoftwareVersion;
+import org.nauset.validator.runtime.LibraryPreloader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -47,6 +48,10 @@ public final class NausetCommand {
         if (arguments.length == 0 || !arguments[0].equals("validator")) {
             // logback.xml reads this property. Only a validator reports its normal operation.
             System.setProperty("nauset.log.default", "WARN");
+        }
+        if (arguments.length > 0
+                && List.of("submit", "tail", "status", "member").contains(arguments[0])) {
+            LibraryPreloader.startPreloading();
         }
         System.exit(runCommand(arguments));
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,10 +40,9 @@ class LineReaderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE"})
-    void refusesAWideEncodingWithoutAMarkBeforeTheFirstLine(String charsetName) {
+    void refusesAWideEncodingWithoutAMarkBeforeTheFirstLine(Charset charset) {
         for (String text : List.of("a\r\nb\r\n", "支上\n")) {
-            assertThatThrownBy(
-                            () -> new LineReader(new ByteArrayInputStream(text.getBytes(charsetName)), 100).readLine())
+            assertThatThrownBy(() -> new LineReader(new ByteArrayInputStream(text.getBytes(charset)), 100).readLine())
                     .hasMessageContaining("UTF-16");
         }
     }

@@ -76,7 +76,7 @@ public final class EntryReader implements AutoCloseable {
         return nextPosition;
     }
 
-    /** The most recent failure since the last block, which explains a timeout; null if there is none. */
+    /** The most recent failure since the last block, which explains a timeout; null if the cluster is only idle. */
     public @Nullable ClientException getLastError() {
         return driver.getLastError();
     }

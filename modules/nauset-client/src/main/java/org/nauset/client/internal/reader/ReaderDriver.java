@@ -153,6 +153,9 @@ public final class ReaderDriver implements AutoCloseable {
                 checkOpen();
                 event.run();
                 selector.advanceTime(getNowMillis());
+                if (selector.isUpToDate()) {
+                    lastError = null;
+                }
                 statistics = selector.createStatistics(getNowMillis());
             } catch (RuntimeException exception) {
                 closeReader(exception);

@@ -167,6 +167,12 @@ final class SourceSelector {
         return meter.getCertifiedPosition();
     }
 
+    /** Whether a responsive source has supplied every entry that is known to be final. */
+    boolean isUpToDate() {
+        return buffer.getReceivedPosition() >= meter.getCertifiedPosition()
+                && listSources().stream().anyMatch(stream -> stream.link.hasReplied);
+    }
+
     ReaderStatistics createStatistics(long nowMillis) {
         return new ReaderStatistics(
                 meter.getCertifiedPosition(),

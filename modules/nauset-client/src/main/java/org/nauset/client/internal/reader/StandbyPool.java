@@ -77,6 +77,7 @@ final class StandbyPool {
 
     void repeatStatusRequest(ReaderLink link, long nowMillis) {
         link.isAwaitingStatus = false;
+        link.hasReplied = false;
         link.dueMillis = nowMillis + POLL_INTERVAL_MILLIS;
     }
 

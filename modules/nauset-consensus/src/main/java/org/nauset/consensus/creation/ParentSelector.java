@@ -16,11 +16,12 @@ import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Chooses the parents of a new unit. Any quorum of strong parents is safe, so the choice is a local policy. It avoids
- * creators that are proven faulty.
+ * the units of creators that are proven faulty, because one link orders their whole unverified chain. A unit that another
+ * creator has linked is not avoided: it will be ordered anyway, and that creator may have skipped the unit's round.
  */
 public final class ParentSelector {
-    /** How long to wait for a quorum without avoided creators; about the longest one-way delay between continents. */
-    private static final long PARENT_TIMEOUT_MILLIS = 200;
+    /** q honest validators never need an avoided unit, so this expires only while more than f are faulty or cut off. */
+    private static final long PARENT_TIMEOUT_MILLIS = 3000;
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -42,12 +43,15 @@ public final class ParentSelector {
         linkedRounds = new long[context.getValidatorCount()];
     }
 
-    /** Returns the highest round with a quorum, or the one below if a quorum without avoided creators needs the own unit. */
+    /**
+     * Returns the highest round with a quorum of preferred units that the next own unit can link, or else the highest with any
+     * quorum. Faulty creators can complete a quorum that still needs the own unit to become a preferred one.
+     */
     long selectParentRound(long lastSignedRound) {
         long round = graph.getQuorumRound();
         return round > Math.max(lastSignedRound, graph.getCertifiedHeight() + 1)
-                        && listUnits(round, isFaulty.negate()).size() < quorumSize
-                        && listUnits(round - 1, isFaulty.negate()).size() >= quorumSize
+                        && listPreferredUnits(round).size() < quorumSize
+                        && listPreferredUnits(round - 1).size() >= quorumSize
                 ? round - 1
                 : round;
     }
@@ -60,7 +64,7 @@ public final class ParentSelector {
                     .toList();
         }
         List<SignedHeader> admitted = listUnits(parentRound, _ -> true);
-        List<SignedHeader> selected = listUnits(parentRound, isFaulty.negate());
+        List<SignedHeader> selected = listPreferredUnits(parentRound);
         if (selected.size() < quorumSize) {
 
             deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + PARENT_TIMEOUT_MILLIS);
@@ -95,6 +99,18 @@ public final class ParentSelector {
             }
         }
         return parents;
+    }
+
+    /** The units of trusted creators and, if they are no quorum, those that a trusted creator has linked. */
+    private List<SignedHeader> listPreferredUnits(long round) {
+        List<SignedHeader> trusted = listUnits(round, isFaulty.negate());
+        if (trusted.size() >= quorumSize) {
+            return trusted;
+        }
+        BitSet linkedCreators = new BitSet();
+        listUnits(round + 1, isFaulty.negate())
+                .forEach(child -> linkedCreators.or(child.getHeader().strongParentCreators()));
+        return listUnits(round, isFaulty.negate().or(linkedCreators::get));
     }
 
     private List<SignedHeader> listUnits(long round, IntPredicate creatorFilter) {

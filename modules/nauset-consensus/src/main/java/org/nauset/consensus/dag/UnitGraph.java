@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
@@ -33,7 +33,7 @@ public final class UnitGraph {
     private final long maxCachedBytes;
     private final SlotTable<AdmittedUnit> units;
     private final long[] newestRounds;
-    private final Map<AdmittedUnit, VerifiedUnit> cachedUnits = new LinkedHashMap<>();
+    private final SequencedMap<AdmittedUnit, VerifiedUnit> cachedUnits = new LinkedHashMap<>();
     private final Set<AdmittedUnit> unorderedUnitsWithPayload = new HashSet<>();
     private List<Long> quorumCompletionCounts;
     private long cachedBytes;
@@ -177,10 +177,12 @@ public final class UnitGraph {
         return units.getSize();
     }
 
+    /** Evicts the oldest payloads, because a proven forger's units are never ordered and would fill the cache. */
     private void cacheUnit(AdmittedUnit unit, VerifiedUnit verifiedUnit) {
-        if (cachedBytes + unit.getPayloadBytes() <= maxCachedBytes) {
-            cachedUnits.put(unit, verifiedUnit);
-            cachedBytes += unit.getPayloadBytes();
+        cachedUnits.put(unit, verifiedUnit);
+        cachedBytes += unit.getPayloadBytes();
+        while (cachedBytes > maxCachedBytes) {
+            cachedBytes -= cachedUnits.pollFirstEntry().getKey().getPayloadBytes();
         }
     }
 }

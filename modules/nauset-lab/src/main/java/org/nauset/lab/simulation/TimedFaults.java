@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.Network;
+import org.nauset.lab.scenario.Scenario;
+import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
 import org.nauset.lab.simulation.engine.EventScheduler;
@@ -40,6 +43,13 @@ final class TimedFaults {
 
     @Option(names = "--one-lie-each", description = "The liars take the actions in turn, instead of all at once.")
     private boolean assignsOneLieEach;
+
+    @Option(
+            names = "--lies-from",
+            paramLabel = "FILE",
+            description =
+                    "A scenario whose lying actions and liars replace --lie. The first begins at --fault-at-seconds.")
+    private @Nullable Path scenarioFile;
 
     @Option(names = "--best-connected", description = "The faulty validators are the best-connected, not random ones.")
     private boolean selectsBestConnected;
@@ -78,10 +88,39 @@ final class TimedFaults {
                 .map(SimulatedValidator::getIndex)
                 .sorted()
                 .toList();
-        cluster.assignLies(IntStream.range(0, lyingActions.size())
-                .mapToObj(actionIndex -> createLie(actionIndex, liars))
-                .toList());
-        return lyingActions.isEmpty() ? faulty.subList(0, stoppedCount) : faulty;
+        List<Fault> lies = scenarioFile != null
+                ? readLies(scenarioFile, cluster.getValidators().size())
+                : IntStream.range(0, lyingActions.size())
+                        .mapToObj(actionIndex -> createLie(actionIndex, liars))
+                        .toList();
+        cluster.assignLies(lies);
+        return cluster.listValidators(validator ->
+                !validator.isHonest() || faulty.subList(0, stoppedCount).contains(validator));
+    }
+
+    private List<Fault> readLies(Path file, int validatorCount) {
+        Scenario scenario = ScenarioFile.read(file);
+        MalformedException.checkRange(
+                "--validators", validatorCount, scenario.validatorCount(), scenario.validatorCount());
+        List<Fault> lies = scenario.faults().stream()
+                .filter(fault -> fault.action().isLying())
+                .toList();
+        double offsetSeconds =
+                faultSeconds - lies.stream().mapToDouble(Fault::atSeconds).min().orElse(0);
+        return lies.stream()
+                .map(lie -> new Fault(
+                        lie.atSeconds() + offsetSeconds,
+                        lie.hasEnd() ? lie.untilSeconds() + offsetSeconds : Fault.NO_END_SECONDS,
+                        lie.action(),
+                        lie.validators(),
+                        lie.peers(),
+                        lie.gateways(),
+                        lie.conflictingUnitCount(),
+                        lie.lossPercent(),
+                        lie.delayMs(),
+                        lie.skewMs(),
+                        lie.rollbackSeconds()))
+                .toList();
     }
 
     private Fault createLie(int actionIndex, List<Integer> liars) {

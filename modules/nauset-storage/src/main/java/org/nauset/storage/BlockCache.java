@@ -17,6 +17,9 @@ final class BlockCache {
     private static final int HEAP_BYTES_PER_BATCH_UNIT = 160;
     private static final int HEAP_BYTES_PER_BLOCK = 1024;
 
+    /** Enough for live readers. Each further block lengthens every collection pause (journal/receipt-delivery.md). */
+    private static final int APPENDED_BLOCK_COUNT = 8;
+
     /** An empty value passes a failed load to the threads that waited for it, and is then removed. */
     private final Cache<Long, Optional<CertifiedBlock>> blocks;
 
@@ -38,6 +41,7 @@ final class BlockCache {
 
     void addBlock(CertifiedBlock block) {
         blocks.put(block.getHeight(), Optional.of(block));
+        blocks.invalidate(block.getHeight() - APPENDED_BLOCK_COUNT);
     }
 
     @Nullable

@@ -114,8 +114,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not joined the cluster"
 
+      - alert: NausetNotSigning
+        expr: nauset_signing_stopped == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} signs no units while the cluster advances"
+
+      - alert: NausetHistoryUnobtainable
+        expr: delta(nauset_unobtainable_blocks[1h]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks blocks that no peer supplies"
+
       - alert: NausetHistoryIncomplete
-        expr: nauset_missing_block_height > 0 and changes(nauset_missing_block_height[10m]) == 0
+        expr: nauset_missing_blocks > 0 and changes(nauset_missing_blocks[10m]) == 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -95,9 +95,23 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'nauset_missing_block_height{job="nauset", instance="faulty"}', values: '500x30'}
-      - {series: 'nauset_missing_block_height{job="nauset", instance="healthy"}', values: '500+100x30'}
+      - {series: 'nauset_missing_blocks{job="nauset", instance="faulty"}', values: '500x30'}
+      - {series: 'nauset_missing_blocks{job="nauset", instance="healthy"}', values: '5000-100x30'}
+      - {series: 'nauset_unobtainable_blocks{job="nauset", instance="faulty"}', values: '0 7x30'}
+      - {series: 'nauset_unobtainable_blocks{job="nauset", instance="healthy"}', values: '0 7 0x30'}
+      - {series: 'nauset_signing_stopped{job="nauset", instance="faulty"}', values: '1x30'}
+      - {series: 'nauset_signing_stopped{job="nauset", instance="healthy"}', values: '1 0x30'}
     alert_rule_test:
+      - alertname: NausetNotSigning
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty, job: nauset}
+            exp_annotations: {summary: faulty signs no units while the cluster advances}
+      - alertname: NausetHistoryUnobtainable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset}
+            exp_annotations: {summary: faulty lacks blocks that no peer supplies}
       - alertname: NausetHistoryIncomplete
         eval_time: 25m
         exp_alerts:

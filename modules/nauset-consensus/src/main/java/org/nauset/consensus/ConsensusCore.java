@@ -46,6 +46,7 @@ import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.message.VerifiedUnit;
@@ -58,6 +59,8 @@ import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.sync.HeldUnits;
+import org.nauset.consensus.sync.HistoryReports;
+import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.SyncServer;
 import org.nauset.consensus.sync.Synchronizer;
@@ -110,6 +113,8 @@ public final class ConsensusCore {
 
     private final UnitCreator creator;
     private final PeerHeights peerHeights;
+    private final HistoryReports historyReports;
+    private final MaintenanceCheck maintenance;
     private final Synchronizer synchronizer;
     private final SyncServer syncServer;
     private final StatusExchange statusExchange;
@@ -156,8 +161,14 @@ public final class ConsensusCore {
                 load,
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
+        historyReports = new HistoryReports(context);
+        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports);
         synchronizer = new Synchronizer(
-                context, chain, peerHeights, new HeldUnits(genesis, graph, pendingUnits, verification::isAttested));
+                context,
+                chain,
+                peerHeights,
+                historyReports,
+                new HeldUnits(genesis, graph, pendingUnits, verification::isAttested));
         syncServer = new SyncServer(validatorCount, ports);
         statusExchange =
                 new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks, alertSender);
@@ -185,6 +196,8 @@ public final class ConsensusCore {
     public void handlePeerConnected(int peer) {
         statusExchange.handlePeerConnected(peer);
         recovery.handlePeerConnected(peer);
+        historyReports.handlePeerConnected(peer);
+        maintenance.handlePeerConnected(peer);
     }
 
     public void handleMessage(int peer, VerifiedMessage verified) {
@@ -221,6 +234,7 @@ public final class ConsensusCore {
             case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
             case BlockRequest request -> syncServer.handleBlockRequest(peer, request);
             case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
+            case StoredHeights report -> historyReports.handleReport(peer, report);
             case SnapshotRequest request -> syncServer.handleSnapshotRequest(peer, request);
             case SnapshotReply reply -> synchronizer.handleSnapshotReply(peer, reply);
         }
@@ -255,6 +269,7 @@ public final class ConsensusCore {
         verification.startTasks();
         fetchServer.serveRequests();
         deadlineMillis = Math.min(deadlineMillis, syncServer.serveRequests());
+        maintenance.refreshStatusIfDue(forks.isMuted(context.getOwnIndex()));
         boolean isFlushing = context.outbox().flushIfDue();
         if (isFlushing) {
             verification.sendAttestations();
@@ -282,7 +297,8 @@ public final class ConsensusCore {
                 chain.getCertifiedHeight(),
                 chain.getNextPosition(),
                 peerHeights.getClusterHeight(),
-                synchronizer.getMissingBlockHeight(),
+                synchronizer.getBackfillStatus(),
+                maintenance.getStatus(),
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 IntStream.range(0, context.getValidatorCount())
                         .mapToObj(graph::getNewestRound)

@@ -117,6 +117,11 @@ public final class StatusCommand implements Runnable {
                     });
         }
         fields.remove("checkpoint");
+        fields.put(
+                "stored_heights",
+                status.getStoredHeightsList().stream()
+                        .map(range -> List.of(range.getFirstHeight(), range.getLastHeight()))
+                        .toList());
         fields.put("notes", StatusTable.listNotes(status));
         return fields;
     }

@@ -4,12 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Formats validators' reports for people. */
 final class StatusTable {
-    private static final String ROW_FORMAT = "%3s %-16.16s %-11s %9s %9s %13s %7s %5s %9s %9s %-7.16s  %s";
+    private static final String ROW_FORMAT = "%3s %-16.16s %-11s %9s %9s %13s %7s %5s %9s %9s %-7.16s %-7s %-19s  %s";
+    private static final int MAX_SHOWN_RANGE_COUNT = 3;
+    /** Five seconds at the default round interval. */
+    private static final int MAX_SIGNING_LAG_ROUNDS = 100;
+
     private static final String DEALER_KEYS_NOTE = "test-only dealer keys";
 
     private StatusTable() {}
@@ -25,13 +30,22 @@ final class StatusTable {
             notes.add("catch-up at height %s of %s".formatted(status.getCertifiedHeight(), status.getClusterHeight()));
         }
         if (status.getMissingBlockHeight() > 0) {
-            notes.add("backfill at height %s of %s"
-                    .formatted(status.getMissingBlockHeight(), status.getCertifiedHeight()));
+            // Release 0.1.0 reports no count.
+            notes.add("backfill from height " + status.getMissingBlockHeight()
+                    + (status.getMissingBlockCount() > 0 ? ", " + status.getMissingBlockCount() + " blocks left" : ""));
+        }
+        if (status.getUnobtainableBlockCount() > 0) {
+            notes.add(status.getUnobtainableBlockCount() + " blocks unobtainable");
+        }
+        if (status.getPhase() == ValidatorStatus.Phase.ACTIVE && hasStoppedSigning(status)) {
+            notes.add("not signing");
         }
         if (status.getMutedValidatorsCount() > 0) {
             notes.add("muted " + status.getMutedValidatorsList());
         }
-        if (status.getIsDiskNearlyFull()) {
+        if (status.getIsDiskFull()) {
+            notes.add("disk full");
+        } else if (status.getIsDiskNearlyFull()) {
             notes.add("disk nearly full");
         }
         return notes;
@@ -39,9 +53,11 @@ final class StatusTable {
 
     /** @param reports by validator index, in ascending order */
     static List<String> formatTable(Genesis genesis, Map<Integer, StatusReport> reports) {
-        long activeCount = reports.values().stream()
-                .filter(report -> report instanceof StatusReport.Answer(ValidatorStatus status)
-                        && status.getPhase() == ValidatorStatus.Phase.ACTIVE)
+        long activeCount = reports.keySet().stream()
+                .filter(index -> reports.get(index) instanceof StatusReport.Answer(ValidatorStatus status)
+                        && status.getPhase() == ValidatorStatus.Phase.ACTIVE
+                        && !hasStoppedSigning(status)
+                        && !isMuted(genesis, index, reports))
                 .count();
         List<String> lines = new ArrayList<>();
         lines.add("%s of %s validators are active; a quorum is %s%s"
@@ -62,16 +78,18 @@ final class StatusTable {
                 "LOG GB",
                 "FREE GB",
                 "VERSION",
+                "SAFE TO",
+                "STORED HEIGHTS",
                 "NOTES"));
-        reports.forEach((index, report) ->
-                lines.add(formatRow(index, genesis.members().get(index).name(), report)));
+        reports.forEach((index, report) -> lines.add(
+                formatRow(index, genesis.members().get(index).name(), report, isMuted(genesis, index, reports))));
         // Names and error messages come from other members, and must not control the terminal.
         return lines.stream()
                 .map(line -> line.replaceAll("\\p{Cc}", " ").stripTrailing())
                 .toList();
     }
 
-    private static String formatRow(int index, String name, StatusReport report) {
+    private static String formatRow(int index, String name, StatusReport report, boolean isMuted) {
         return switch (report) {
             case StatusReport.Failure(String error) ->
                 String.format(Locale.ROOT, "%3d %-16.16s %-11s %.160s", index, name, "no answer", error);
@@ -81,7 +99,7 @@ final class StatusTable {
                 yield ROW_FORMAT.formatted(
                         index,
                         name,
-                        status.getPhase().name().toLowerCase(Locale.ROOT),
+                        isMuted ? "muted" : status.getPhase().name().toLowerCase(Locale.ROOT),
                         status.getLastSignedRound(),
                         status.getCertifiedHeight(),
                         status.getNextPosition(),
@@ -90,9 +108,41 @@ final class StatusTable {
                         formatGigabytes(status.getStoredBytes()),
                         formatGigabytes(status.getFreeDiskBytes()),
                         status.getSoftwareVersion().isEmpty() ? "0.1.0" : status.getSoftwareVersion(),
+                        formatSafeOperation(status),
+                        formatStoredHeights(status),
                         String.join("; ", notes));
             }
         };
+    }
+
+    /** A muted validator may not know it, and f validators may accuse one falsely. */
+    private static boolean isMuted(Genesis genesis, int index, Map<Integer, StatusReport> reports) {
+        List<Integer> accusers = reports.keySet().stream()
+                .filter(reporter -> reports.get(reporter) instanceof StatusReport.Answer(ValidatorStatus status)
+                        && status.getMutedValidatorsList().contains(index))
+                .toList();
+        return accusers.contains(index) || accusers.size() > genesis.getFaultBound();
+    }
+
+    /** Release 0.1.0 shows it only by its rounds. */
+    private static boolean hasStoppedSigning(ValidatorStatus status) {
+        return status.getHasStoppedSigning()
+                || status.getQuorumRound() - status.getLastSignedRound() > MAX_SIGNING_LAG_ROUNDS;
+    }
+
+    private static String formatSafeOperation(ValidatorStatus status) {
+        if (status.getIsSafeToRestart()) {
+            return status.getIsSafeToWipe() ? "wipe" : "restart";
+        }
+        return status.getMaintenanceObstacle().isEmpty() ? "unknown" : "nothing";
+    }
+
+    private static String formatStoredHeights(ValidatorStatus status) {
+        int hiddenCount = Math.max(0, status.getStoredHeightsCount() - MAX_SHOWN_RANGE_COUNT);
+        return status.getStoredHeightsList().stream()
+                .skip(hiddenCount)
+                .map(range -> range.getFirstHeight() + "-" + range.getLastHeight())
+                .collect(Collectors.joining(",", hiddenCount > 0 ? "...," : "", ""));
     }
 
     private static String formatGigabytes(long sizeBytes) {

@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.grpc.HeightRange;
 import org.nauset.protocol.grpc.ValidatorStatus;
 
 class StatusTableTest {
@@ -24,6 +25,7 @@ class StatusTableTest {
                 1,
                 new StatusReport.Answer(status.setPhase(ValidatorStatus.Phase.ACTIVE)
                         .setMissingBlockHeight(40)
+                        .setMissingBlockCount(7)
                         .addMutedValidators(3)
                         .build()));
         reports.put(2, new StatusReport.Failure("refused\033[2J\nhere"));
@@ -33,7 +35,39 @@ class StatusTableTest {
 
         assertThat(lines.get(0)).isEqualTo("1 of 3 validators are active; a quorum is 3; test-only dealer keys");
         assertThat(lines.get(2)).contains("catching_up").endsWith("  catch-up at height 120 of 900");
-        assertThat(lines.get(3)).endsWith("  backfill at height 40 of 120; muted [3]");
+        assertThat(lines.get(3)).endsWith("  backfill from height 40, 7 blocks left; muted [3]");
         assertThat(lines.get(4)).endsWith("refused [2J here");
+    }
+
+    @Test
+    void countsNeitherMutedNorStoppedValidatorsAsActive() {
+        List<ValidatorStatus.Builder> statuses = List.of(
+                ValidatorStatus.newBuilder()
+                        .addMutedValidators(3)
+                        .setIsSafeToRestart(true)
+                        .addStoredHeights(
+                                HeightRange.newBuilder().setFirstHeight(1).setLastHeight(9))
+                        .addStoredHeights(
+                                HeightRange.newBuilder().setFirstHeight(20).setLastHeight(30)),
+                // One accusation of validator 0 may be a lie.
+                ValidatorStatus.newBuilder()
+                        .addAllMutedValidators(List.of(0, 3))
+                        .setHasStoppedSigning(true),
+                ValidatorStatus.newBuilder().addMutedValidators(2).setMaintenanceObstacle("signingPeerCount=0"),
+                ValidatorStatus.newBuilder());
+        Map<Integer, StatusReport> reports = new TreeMap<>();
+        statuses.forEach(status -> reports.put(
+                reports.size(),
+                new StatusReport.Answer(
+                        status.setPhase(ValidatorStatus.Phase.ACTIVE).build())));
+
+        List<String> lines = StatusTable.formatTable(
+                DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis(), reports);
+
+        assertThat(lines.get(0)).startsWith("1 of 4 validators are active");
+        assertThat(lines.get(2)).contains(" active ", " restart 1-9,20-30 ");
+        assertThat(lines.get(3)).contains("not signing");
+        assertThat(lines.get(4)).contains(" nothing ").doesNotContain("active");
+        assertThat(lines.get(5)).contains(" muted ", " unknown");
     }
 }

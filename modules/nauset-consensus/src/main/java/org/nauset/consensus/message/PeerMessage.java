@@ -22,6 +22,7 @@ public sealed interface PeerMessage
                 AlertCertificate,
                 BlockRequest,
                 BlockReply,
+                StoredHeights,
                 SnapshotRequest,
                 SnapshotReply,
                 Ping,
@@ -54,7 +55,8 @@ public sealed interface PeerMessage
         SNAPSHOT_REPLY(SnapshotReply::read, true),
         PING(Ping::read, false, PeerVersion.V2),
         PONG(Pong::read, false, PeerVersion.V2),
-        RELAY_SUBSCRIPTION(RelaySubscription::read, false, PeerVersion.V2);
+        RELAY_SUBSCRIPTION(RelaySubscription::read, false, PeerVersion.V2),
+        STORED_HEIGHTS(StoredHeights::read, false, PeerVersion.V2);
 
         private static final Type[] BY_CODE = values();
 

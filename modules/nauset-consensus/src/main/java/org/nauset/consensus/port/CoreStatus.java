@@ -8,7 +8,6 @@ import java.util.List;
  * @param quorumRound the highest round with a quorum of admitted creators
  * @param nextPosition the position after the last certified entry
  * @param clusterHeight a certified height that at least one honest peer has reported
- * @param missingBlockHeight the lowest height that backfill has yet to store, or 0 if the history is whole
  * @param newestRounds by creator, the highest round of an admitted or ordered unit
  * @param retainedUnitCount the admitted units in memory
  * @param verifiedSignatureCount the envelope signatures that this validator has checked for other validators' units
@@ -23,7 +22,8 @@ public record CoreStatus(
         long certifiedHeight,
         long nextPosition,
         long clusterHeight,
-        long missingBlockHeight,
+        BackfillStatus backfill,
+        MaintenanceStatus maintenance,
         long millisSinceCheckpoint,
         List<Long> newestRounds,
         List<Integer> mutedValidators,
@@ -33,6 +33,11 @@ public record CoreStatus(
         long verifiedSignatureCount,
         long coinDecisionCount,
         List<Long> quorumCompletionCounts) {
+
+    /** The lowest height that backfill has yet to fetch, or 0. */
+    public long missingBlockHeight() {
+        return Math.max(0, backfill.missingHeights().getFirst());
+    }
 
     /** Only an ACTIVE validator accepts submissions. */
     public enum Phase {

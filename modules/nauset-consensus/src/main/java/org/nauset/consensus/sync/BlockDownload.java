@@ -7,6 +7,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -28,6 +29,10 @@ final class BlockDownload extends Download {
         this.firstHeight = firstHeight;
         this.blockCount = blockCount;
         this.isBackfill = isBackfill;
+    }
+
+    LongRanges getHeights() {
+        return LongRanges.of(firstHeight, firstHeight + blockCount - 1);
     }
 
     boolean coversHeight(long height) {

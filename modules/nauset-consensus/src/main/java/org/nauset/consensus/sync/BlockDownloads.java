@@ -1,7 +1,6 @@
 package org.nauset.consensus.sync;
 
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.nauset.consensus.block.ChainConflicts;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
@@ -18,20 +17,23 @@ import org.slf4j.LoggerFactory;
 final class BlockDownloads {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockDownloads.class);
 
+    /** Receives each answered download with its verified blocks. */
+    interface Listener {
+        void handleResult(BlockDownload download, Outcome outcome, List<CertifiedBlock> blocks);
+    }
+
     /** A valid reply without blocks is one part of a large block. */
     private record VerifiedReply(boolean isValid, List<CertifiedBlock> blocks, long totalBytes) {}
 
     private final CoreContext context;
     private final SyncSources sources;
-    private final BiConsumer<BlockDownload, List<CertifiedBlock>> resultConsumer;
+    private final Listener listener;
     private long recentBlockBytes = PeerMessage.SYNC_REPLY_BYTES / 4;
 
-    /** @param resultConsumer receives each answered download with its verified blocks, which are none if it failed */
-    BlockDownloads(
-            CoreContext context, SyncSources sources, BiConsumer<BlockDownload, List<CertifiedBlock>> resultConsumer) {
+    BlockDownloads(CoreContext context, SyncSources sources, Listener listener) {
         this.context = context;
         this.sources = sources;
-        this.resultConsumer = resultConsumer;
+        this.listener = listener;
     }
 
     void sendRequest(BlockDownload download) {
@@ -97,6 +99,6 @@ final class BlockDownloads {
 
     private void finishDownload(BlockDownload download, Outcome outcome, List<CertifiedBlock> blocks) {
         sources.finishDownload(download, outcome);
-        resultConsumer.accept(download, blocks);
+        listener.handleResult(download, outcome, blocks);
     }
 }

@@ -71,6 +71,11 @@ public final class PeerHeights {
         return quorumHeight;
     }
 
+    /** The number of peers with a recent status. */
+    int getClaimCount() {
+        return claims.size();
+    }
+
     long getHighestHeight() {
         return highestHeight;
     }

@@ -10,7 +10,9 @@ import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.SnapshotReply;
+import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.sync.SyncSources.Candidate;
+import org.nauset.consensus.sync.SyncSources.Outcome;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +85,7 @@ public final class Synchronizer {
     private final CoreContext context;
     private final BlockChain chain;
     private final PeerHeights peerHeights;
+    private final HistoryReports reports;
     private final HeldUnits heldUnits;
     private final SyncSources sources;
     private final BlockDownloads blockDownloads;
@@ -104,20 +107,26 @@ public final class Synchronizer {
     private long snapshotRetryMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
 
-    public Synchronizer(CoreContext context, BlockChain chain, PeerHeights peerHeights, HeldUnits heldUnits) {
+    public Synchronizer(
+            CoreContext context,
+            BlockChain chain,
+            PeerHeights peerHeights,
+            HistoryReports reports,
+            HeldUnits heldUnits) {
         this.context = context;
         this.chain = chain;
         this.peerHeights = peerHeights;
+        this.reports = reports;
         this.heldUnits = heldUnits;
         sources = new SyncSources(context, peerHeights);
         blockDownloads = new BlockDownloads(context, sources, this::handleDownloadResult);
         snapshotDownloads = new SnapshotDownloads(context, sources, chain);
-        backfill = new Backfill(context, chain, sources, blockDownloads);
+        backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);
     }
 
     /** Call after the store is replayed. */
     public void start() {
-        backfill.refreshNeededHeights();
+        backfill.refreshStatus();
         replayedHeight = chain.getCertifiedHeight();
         behindSinceMillis = context.getNowMillis();
     }
@@ -139,6 +148,7 @@ public final class Synchronizer {
         }
         CertifiedBlock next = waitingBlocks.get(chain.getCertifiedHeight() + 1);
         if (next != null
+                && !context.ports().store().isFull()
                 && chain.offerFetchedBlock(
                         next, next.getHeight() > peerHeights.getClusterHeight() - FAR_BEHIND_BLOCKS)) {
             waitingBlocks.remove(next.getHeight());
@@ -150,6 +160,8 @@ public final class Synchronizer {
             expireRequests();
             updateState(nowMillis);
             startDownloads();
+            backfill.refreshStatus();
+            reports.sendReportIfDue();
             nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
         }
         return nextPollMillis;
@@ -173,9 +185,8 @@ public final class Synchronizer {
         return state == State.FOLLOWING || state == State.STALLED;
     }
 
-    /** The lowest height that backfill has yet to store, or 0. */
-    public long getMissingBlockHeight() {
-        return backfill.getMissingBlockHeight();
+    public BackfillStatus getBackfillStatus() {
+        return backfill.getStatus();
     }
 
     /** Applies and logs every transition, and sets the target height for the new state. */
@@ -252,8 +263,9 @@ public final class Synchronizer {
     }
 
     private void installSnapshotIfConfirmed() {
-        if (snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
-            backfill.refreshNeededHeights();
+        if (!context.ports().store().isFull()
+                && snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
+            backfill.refreshStatus();
             snapshotRetryMillis = Long.MIN_VALUE;
             nextPollMillis = Long.MIN_VALUE;
         }
@@ -262,7 +274,7 @@ public final class Synchronizer {
     private void expireRequests() {
         for (Download expired : sources.expireRequests()) {
             if (expired instanceof BlockDownload download) {
-                handleDownloadResult(download, List.of());
+                handleDownloadResult(download, Outcome.FAILED, List.of());
             }
         }
     }
@@ -271,7 +283,7 @@ public final class Synchronizer {
         long backlogBytes = context.ports().store().isFull()
                 ? Integer.MAX_VALUE
                 : context.ports().store().getBacklogBytes();
-        if (backlogBytes > WINDOW_BYTES) {
+        if (backlogBytes > WINDOW_BYTES || context.ports().store().isFull()) {
             return;
         }
         if (chain.getCertifiedHeight() < targetHeight || isFarBehind()) {
@@ -356,9 +368,9 @@ public final class Synchronizer {
                 && sources.computeWaitMillis(download, maxTransferMillis) >= HEDGE_MILLIS;
     }
 
-    private void handleDownloadResult(BlockDownload download, List<CertifiedBlock> blocks) {
+    private void handleDownloadResult(BlockDownload download, Outcome outcome, List<CertifiedBlock> blocks) {
         if (download.isBackfill) {
-            backfill.recordResult(download, !blocks.isEmpty());
+            backfill.recordOutcome(download, outcome);
         }
         for (CertifiedBlock block : blocks) {
             waitingBlocks.put(block.getHeight(), block);

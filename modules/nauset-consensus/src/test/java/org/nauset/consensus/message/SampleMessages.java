@@ -5,6 +5,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
@@ -73,6 +74,9 @@ public final class SampleMessages {
                         random.nextInt(1000),
                         random.nextInt(BlockRequest.MAX_BLOCK_COUNT + 1));
             case BLOCK_REPLY -> new BlockReply(random.nextLong(), samples.createList(0, 2, () -> createPart(samples)));
+            case STORED_HEIGHTS ->
+                new StoredHeights(LongRanges.of(random.nextInt(10), random.nextInt(20))
+                        .unite(LongRanges.of(samples.createCounter())));
             case SNAPSHOT_REQUEST -> new SnapshotRequest(random.nextLong(), random.nextInt(Integer.MAX_VALUE));
             case SNAPSHOT_REPLY ->
                 new SnapshotReply(

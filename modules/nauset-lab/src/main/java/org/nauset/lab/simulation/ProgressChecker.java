@@ -8,14 +8,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.check.ArchiveChecker;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
+import org.nauset.lab.simulation.cluster.ValidatorDisk;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.workload.Workload;
@@ -23,6 +24,8 @@ import org.nauset.lab.simulation.workload.Workload;
 /** Checks that a cluster recovers completely once its faults have ended. */
 final class ProgressChecker {
     private static final long POLL_INTERVAL_MICROS = 100_000;
+    /** Each check reads every file. */
+    private static final long HISTORY_POLL_INTERVAL_MICROS = 2_000_000;
     /** Many times the longest chain of the core's retry timeouts. */
     private static final long TIMEOUT_MICROS = 120 * EventScheduler.MICROS_PER_SECOND;
     /** New blocks that every validator must certify, so that a cluster that has only caught up does not pass. */
@@ -63,20 +66,19 @@ final class ProgressChecker {
                         process, process.getQueueStatistics().requeuedCount()));
     }
 
-    /** Runs the cluster until it has recovered, then compares the archives. */
+    /** Runs the cluster until it has recovered and repaired its history, then compares that with the agreed chain. */
     void waitUntilRecovered() {
         do {
-            waitUntilSettled();
-            List<BlockArchive> archives = listArchives();
-            validators.forEach(validator -> checkArchive(validator, archives));
-            // Reading a corrupted archive stops its validator, which then has to recover from a wipe.
+            waitUntilMet(this::findUnmetCondition, POLL_INTERVAL_MICROS);
+            waitUntilMet(this::checkHistory, HISTORY_POLL_INTERVAL_MICROS);
+            // Reading a corrupted log stops its validator, which then has to recover from a wipe.
         } while (findUnmetCondition() != null);
     }
 
-    private void waitUntilSettled() {
+    private void waitUntilMet(Supplier<@Nullable InvariantViolation> check, long intervalMicros) {
         EventScheduler scheduler = cluster.getContext().scheduler();
         long deadlineMicros = scheduler.getNowMicros() + TIMEOUT_MICROS;
-        for (InvariantViolation unmet; (unmet = findUnmetCondition()) != null; ) {
+        for (InvariantViolation unmet; (unmet = check.get()) != null; ) {
             if (scheduler.getNowMicros() >= deadlineMicros) {
                 cluster.getValidators()
                         .forEach(validator -> cluster.getContext()
@@ -85,7 +87,7 @@ final class ProgressChecker {
                 throw unmet;
             }
             checkGateways(scheduler.getNowMicros());
-            scheduler.runFor(POLL_INTERVAL_MICROS);
+            scheduler.runFor(intervalMicros);
         }
     }
 
@@ -106,21 +108,34 @@ final class ProgressChecker {
         }
     }
 
-    private void checkArchive(SimulatedValidator validator, List<BlockArchive> archives) {
-        SimulatedProcess process = getProcess(validator);
-        process.runAction(() -> ArchiveChecker.checkArchive(
-                cluster.getLedger(),
-                validator.getIndex(),
-                process.getArchive(),
-                targetHeight - NEW_BLOCK_COUNT,
-                archives));
+    /** Returns what has yet to be repaired, or checks the served blocks if nothing has. */
+    private @Nullable InvariantViolation checkHistory() {
+        if (validators.stream().anyMatch(validator -> findStatus(validator) == null)) {
+            return findUnmetCondition();
+        }
+        List<ArchiveChecker.Holder> holders =
+                validators.stream().map(ProgressChecker::inspectValidator).toList();
+        ArchiveChecker checker = new ArchiveChecker(holders, targetHeight - NEW_BLOCK_COUNT);
+        InvariantViolation unmet = holders.stream()
+                .map(checker::findLackingBlocks)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        for (int index = 0; unmet == null && index < holders.size(); index++) {
+            ArchiveChecker.Holder holder = holders.get(index);
+            getProcess(validators.get(index)).runAction(() -> checker.checkServedBlocks(cluster.getLedger(), holder));
+        }
+        return unmet;
     }
 
-    private List<BlockArchive> listArchives() {
-        return validators.stream()
-                .filter(validator -> findStatus(validator) != null)
-                .map(validator -> getProcess(validator).getArchive())
-                .toList();
+    private static ArchiveChecker.Holder inspectValidator(SimulatedValidator validator) {
+        ValidatorDisk disk = validator.getDisk();
+        return new ArchiveChecker.Holder(
+                disk.getSettings(),
+                getProcess(validator).getArchive(),
+                disk.getData().readIntactHeights(),
+                disk.getArchive().readIntactHeights(),
+                disk.getKeptHeights());
     }
 
     private @Nullable InvariantViolation findUnmetCondition() {
@@ -157,9 +172,7 @@ final class ProgressChecker {
                         <= startRounds[validator.getIndex()]) {
             return "progress_signing";
         }
-        if (status.missingBlockHeight() != 0
-                && ArchiveChecker.hasGap(
-                        getProcess(validator).getArchive(), status.certifiedHeight(), listArchives())) {
+        if (status.missingBlockHeight() != 0) {
             return "progress_backfill";
         }
         if (!status.mutedValidators().containsAll(mutedValidators)) {

@@ -9,7 +9,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
-/** What one seed draws for the whole cluster. */
+/** What one seed draws for the whole cluster. Each probability applies to every validator by itself. */
 record RunConfiguration(
         SignatureSuite suite,
         int validatorCount,
@@ -19,7 +19,9 @@ record RunConfiguration(
         long faultPeriodMicros,
         int envelopesPerSecond,
         long laneCapacityBytes,
-        boolean hasRetention,
+        double retentionProbability,
+        double archiveProbability,
+        double oldVersionProbability,
         boolean hasAdversarialParents) {
 
     /** A run with the production cryptography costs as much as dozens of others. */
@@ -44,7 +46,9 @@ record RunConfiguration(
                 (int) random.drawLogUniform(2, 120),
                 // As in production, a lane holds several maximal units.
                 4L * parameters.maxUnitBytes() + random.drawOneOf(8 << 10, 128 << 10, 16 << 20),
-                random.drawBoolean(0.25),
+                random.drawElement(List.of(0.0, 0.0, 0.0, 0.7, 1.0)),
+                random.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
+                random.drawElement(List.of(0.0, 0.0, 0.0, 0.5)),
                 random.drawBoolean(0.3));
     }
 

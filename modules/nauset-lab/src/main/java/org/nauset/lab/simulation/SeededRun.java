@@ -3,6 +3,7 @@ package org.nauset.lab.simulation;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.simulation.cluster.AdversarialParents;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
@@ -52,6 +53,12 @@ final class SeededRun {
         context.coverage()
                 .incrementCount("runs_with_" + configuration.suite().name().toLowerCase(Locale.ROOT) + "_signatures");
         SimulatedCluster cluster = createCluster(configuration, context);
+        for (int index = 0; index < configuration.validatorCount(); index++) {
+            if (context.random().drawBoolean(configuration.oldVersionProbability())) {
+                context.recordEvent("version_1_peers", index);
+                cluster.getNetwork().setPeerVersion(index, PeerVersion.V1);
+            }
+        }
         if (options.hasFaults()) {
             FaultSchedule.scheduleFaults(cluster, configuration.faultPeriodMicros());
         }
@@ -88,7 +95,8 @@ final class SeededRun {
                         index,
                         configuration.roundIntervalMillis(),
                         keys.getGenesis(),
-                        configuration.hasRetention(),
+                        configuration.retentionProbability(),
+                        configuration.archiveProbability(),
                         configuration.hasAdversarialParents()
                                 ? new AdversarialParents(
                                         index, keys.getGenesis().getQuorumSize(), parentSeed, random)

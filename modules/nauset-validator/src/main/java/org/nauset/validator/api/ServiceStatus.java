@@ -1,20 +1,31 @@
 package org.nauset.validator.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.HeightRange;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.validator.config.SoftwareVersion;
 
 /** The state of the validator, as the client API reports it and as submissions depend on it. */
 public record ServiceStatus(
-        CoreStatus core, List<Integer> connectedPeers, long storedBytes, long freeDiskBytes, boolean isDiskNearlyFull) {
+        CoreStatus core,
+        List<Integer> connectedPeers,
+        long storedBytes,
+        long freeDiskBytes,
+        boolean isDiskNearlyFull,
+        boolean isDiskFull) {
 
     /** Ten idle rounds: a cluster with a quorum makes a checkpoint in every round. */
     private static final long CHECKPOINT_TIMEOUT_MILLIS = 5_000;
+
+    /** Longer, so that envelopes wait out a short pause of the cluster instead of being refused. */
+    private static final long SUBMISSION_CHECKPOINT_TIMEOUT_MILLIS = 8_000;
 
     /** A validator that keeps up is at most about three blocks behind the cluster. */
     private static final int MAX_LAG_BLOCK_COUNT = 5;
@@ -28,14 +39,18 @@ public record ServiceStatus(
     /** Returns why this validator's state may be stale, or null if it is current. */
     @Nullable
     ApiError findStalenessError() {
+        return findStalenessError(CHECKPOINT_TIMEOUT_MILLIS);
+    }
+
+    private @Nullable ApiError findStalenessError(long checkpointTimeoutMillis) {
         if (core.phase() != CoreStatus.Phase.ACTIVE) {
             return createUnavailableError("phase=" + core.phase() + " at certifiedHeight=" + core.certifiedHeight()
                     + ", clusterHeight=" + core.clusterHeight() + "; expected ACTIVE");
         }
-        if (core.millisSinceCheckpoint() > CHECKPOINT_TIMEOUT_MILLIS) {
+        if (core.millisSinceCheckpoint() > checkpointTimeoutMillis) {
             return createUnavailableError(
                     "millisSinceCheckpoint=" + core.millisSinceCheckpoint() + "; expected at most "
-                            + CHECKPOINT_TIMEOUT_MILLIS + ", so this validator may be cut off from a quorum");
+                            + checkpointTimeoutMillis + ", so this validator may be cut off from a quorum");
         }
         return null;
     }
@@ -54,9 +69,31 @@ public record ServiceStatus(
 
     /** Returns why submissions are refused, or null if they are not. */
     public @Nullable ApiError findSubmissionError() {
-        return isDiskNearlyFull
-                ? createUnavailableError("the disk is nearly full: freeDiskBytes=" + freeDiskBytes)
-                : findStalenessError();
+        return findServiceError(SUBMISSION_CHECKPOINT_TIMEOUT_MILLIS);
+    }
+
+    /** Returns why a submission would not be ordered promptly, or null if it would. */
+    public @Nullable ApiError findReadinessError() {
+        return findServiceError(CHECKPOINT_TIMEOUT_MILLIS);
+    }
+
+    private @Nullable ApiError findServiceError(long checkpointTimeoutMillis) {
+        if (core.maintenance().isMuted()) {
+            return createUnavailableError("this validator is muted: its key has signed two units for one round");
+        }
+        if (isDiskFull) {
+            return createUnavailableError(
+                    "the disk is full, so this validator does not sign: freeDiskBytes=" + freeDiskBytes);
+        }
+        if (isDiskNearlyFull) {
+            return createUnavailableError("the disk is nearly full: freeDiskBytes=" + freeDiskBytes);
+        }
+        ApiError stalenessError = findStalenessError(checkpointTimeoutMillis);
+        return stalenessError == null && core.maintenance().hasStoppedSigning()
+                ? createUnavailableError(
+                        "this validator has stopped signing at lastSignedRound=" + core.lastSignedRound()
+                                + ", quorumRound=" + core.quorumRound() + "; its disk may not complete an fsync")
+                : stalenessError;
     }
 
     ValidatorStatus.Builder toMessage() {
@@ -81,6 +118,21 @@ public record ServiceStatus(
                 .addAllConnectedPeers(connectedPeers)
                 .setStoredBytes(storedBytes)
                 .setFreeDiskBytes(freeDiskBytes)
-                .setIsDiskNearlyFull(isDiskNearlyFull);
+                .setIsDiskNearlyFull(isDiskNearlyFull)
+                .setIsDiskFull(isDiskFull)
+                .addAllStoredHeights(
+                        StoredHeights.createBounded(core.backfill().storedHeights()).heights().listRanges().stream()
+                                .map(range -> HeightRange.newBuilder()
+                                        .setFirstHeight(range.first())
+                                        .setLastHeight(range.last())
+                                        .build())
+                                .toList())
+                .setMissingBlockCount(core.backfill().missingHeights().countValues())
+                .setUnobtainableBlockCount(core.backfill().unobtainableHeights().countValues())
+                .setHasStoppedSigning(core.maintenance().hasStoppedSigning())
+                .setIsSafeToRestart(core.maintenance().restartObstacle() == null)
+                .setIsSafeToWipe(core.maintenance().wipeObstacle() == null)
+                .setMaintenanceObstacle(
+                        Objects.requireNonNullElse(core.maintenance().wipeObstacle(), ""));
     }
 }

@@ -6,13 +6,11 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.protocol.genesis.Genesis;
 
 /** Progress of the consensus core, and the standing of each peer. */
 public final class ConsensusMetrics {
-    /** A validator further behind than this does not help to form quorums. One second at the default interval. */
-    private static final long MAX_CONTRIBUTING_LAG_ROUNDS = 20;
-
     private final MetricRegistry metrics;
     private final Supplier<CoreStatus> status;
 
@@ -70,6 +68,18 @@ public final class ConsensusMetrics {
                 "The lowest block that backfill has yet to store, or 0.",
                 CoreStatus::missingBlockHeight);
         addGauge(
+                "missing_blocks",
+                "Blocks that backfill has yet to fetch.",
+                current -> current.backfill().missingHeights().countValues());
+        addGauge(
+                "unobtainable_blocks",
+                "Missing blocks that no connected peer supplies.",
+                current -> current.backfill().unobtainableHeights().countValues());
+        addGauge(
+                "signing_stopped",
+                "1 if the cluster has advanced for 5 s without an own unit.",
+                current -> current.maintenance().hasStoppedSigning() ? 1 : 0);
+        addGauge(
                 "checkpoint_age_seconds",
                 "Time since the latest checkpoint.",
                 current -> (double) current.millisSinceCheckpoint() / 1000);
@@ -118,7 +128,7 @@ public final class ConsensusMetrics {
     private static long countContributors(CoreStatus status, IntPredicate isReachable) {
         return IntStream.range(0, status.newestRounds().size())
                 .filter(isReachable)
-                .filter(index -> computeLagRounds(status, index) <= MAX_CONTRIBUTING_LAG_ROUNDS)
+                .filter(index -> computeLagRounds(status, index) <= MaintenanceCheck.MAX_SIGNER_LAG_ROUNDS)
                 .count();
     }
 }

@@ -26,13 +26,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.validator.peer.ConnectionLimiter;
 import org.nauset.validator.peer.SocketTransport;
 
-/** Serves /metrics, /livez and /readyz over plain HTTP, one request per connection. No thread waits for a client. */
+/** Serves /metrics and the health checks over plain HTTP, one request per connection. No thread waits for a client. */
 public final class MonitoringServer implements AutoCloseable {
     private static final int MAX_CONNECTION_COUNT = 64;
     public static final int MAX_DESCRIPTOR_COUNT = ConnectionLimiter.computeMaxDescriptorCount(MAX_CONNECTION_COUNT);
@@ -46,8 +48,7 @@ public final class MonitoringServer implements AutoCloseable {
     public record Health(boolean isHealthy, String detail) {}
 
     private final Supplier<String> metricsText;
-    private final Supplier<Health> livenessCheck;
-    private final Supplier<Health> readinessCheck;
+    private final BiFunction<String, String, @Nullable Health> healthCheck;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
 
@@ -58,12 +59,10 @@ public final class MonitoringServer implements AutoCloseable {
     public MonitoringServer(
             NetworkAddress address,
             Supplier<String> metricsText,
-            Supplier<Health> livenessCheck,
-            Supplier<Health> readinessCheck,
+            BiFunction<String, String, @Nullable Health> healthCheck,
             ThreadFactory threadFactory) {
         this.metricsText = metricsText;
-        this.livenessCheck = livenessCheck;
-        this.readinessCheck = readinessCheck;
+        this.healthCheck = healthCheck;
         eventLoops = SocketTransport.createEventLoops(1, threadFactory);
         scrapeExecutor = new ThreadPoolExecutor(
                 1,
@@ -105,15 +104,19 @@ public final class MonitoringServer implements AutoCloseable {
         } else if (!request.method().equals(HttpMethod.GET)) {
             sendText(channel, HttpResponseStatus.METHOD_NOT_ALLOWED, TEXT_TYPE, "expected GET\n");
         } else {
-            switch (Objects.toString(URI.create(request.uri()).getPath())) {
-                case "/metrics" ->
-                    scrapeExecutor.execute(
-                            () -> sendText(channel, HttpResponseStatus.OK, METRICS_TYPE, metricsText.get()));
-                case "/livez" -> sendHealth(channel, livenessCheck.get());
-                case "/readyz" -> sendHealth(channel, readinessCheck.get());
-                default ->
-                    sendText(
-                            channel, HttpResponseStatus.NOT_FOUND, TEXT_TYPE, "expected /metrics, /livez or /readyz\n");
+            URI uri = URI.create(request.uri());
+            String path = Objects.toString(uri.getPath());
+            Health health = healthCheck.apply(path, Objects.toString(uri.getRawQuery(), ""));
+            if (health != null) {
+                sendHealth(channel, health);
+            } else if (path.equals("/metrics")) {
+                scrapeExecutor.execute(() -> sendText(channel, HttpResponseStatus.OK, METRICS_TYPE, metricsText.get()));
+            } else {
+                sendText(
+                        channel,
+                        HttpResponseStatus.NOT_FOUND,
+                        TEXT_TYPE,
+                        "expected /metrics, /livez, /readyz, /maintenancez or /maintenancez?operation=restart\n");
             }
         }
     }

@@ -1,14 +1,19 @@
 package org.nauset.validator.runtime;
 
 import java.time.Duration;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.monitoring.MonitoringServer.Health;
 
-/** The answers of /livez and /readyz. Thread-safe. */
+/** The answers of /livez, /readyz and /maintenancez. Thread-safe. */
 final class HealthChecks {
     /** Far above any step or garbage collection, so that only a deadlock gets the process restarted. */
     private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(30);
+
+    /** An older status proves nothing about the present. */
+    private static final Duration MAX_REPORTED_STATUS_AGE = Duration.ofSeconds(5);
 
     private final Termination termination;
     private volatile @Nullable StatusPublisher publisher;
@@ -21,11 +26,37 @@ final class HealthChecks {
         publisher = startedPublisher;
     }
 
-    Health checkLiveness() {
+    /** Returns null if path and query name no check. */
+    @Nullable
+    Health checkHealth(String path, String query) {
+        return switch (path) {
+            case "/livez" -> checkLiveness(MAX_STATUS_AGE);
+            case "/readyz" ->
+                checkStatus("ready", status -> {
+                    ApiError error = status.findReadinessError();
+                    return error == null ? null : error.getMessage();
+                });
+            case "/maintenancez" ->
+                switch (query) {
+                    case "", "operation=wipe" ->
+                        checkStatus(
+                                "safe to wipe",
+                                status -> status.core().maintenance().wipeObstacle());
+                    case "operation=restart" ->
+                        checkStatus(
+                                "safe to restart",
+                                status -> status.core().maintenance().restartObstacle());
+                    default -> null;
+                };
+            default -> null;
+        };
+    }
+
+    private Health checkLiveness(Duration maxStatusAge) {
         StatusPublisher current = publisher;
         if (termination.isStopping()) {
             return new Health(false, "stopping");
-        } else if (current != null && current.getStatusAge().compareTo(MAX_STATUS_AGE) > 0) {
+        } else if (current != null && current.getStatusAge().compareTo(maxStatusAge) > 0) {
             return new Health(
                     false,
                     "the consensus thread has completed no step for seconds="
@@ -34,16 +65,15 @@ final class HealthChecks {
         return new Health(true, "live");
     }
 
-    /** Ready means that submissions are accepted. */
-    Health checkReadiness() {
+    private Health checkStatus(String healthyDetail, Function<ServiceStatus, @Nullable String> obstacleFinder) {
         StatusPublisher current = publisher;
-        Health liveness = checkLiveness();
+        Health liveness = checkLiveness(MAX_REPORTED_STATUS_AGE);
         if (!liveness.isHealthy()) {
             return liveness;
         } else if (current == null) {
             return new Health(false, "replaying the log");
         }
-        ApiError error = current.getStatus().findSubmissionError();
-        return error == null ? new Health(true, "ready") : new Health(false, error.getMessage());
+        String obstacle = obstacleFinder.apply(current.getStatus());
+        return obstacle == null ? new Health(true, healthyDetail) : new Health(false, obstacle);
     }
 }

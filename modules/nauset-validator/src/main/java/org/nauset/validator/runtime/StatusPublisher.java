@@ -46,8 +46,23 @@ final class StatusPublisher {
                     current.clusterHeight(),
                     current.lastSignedRound());
         }
+        if (previous != null
+                && isSigning(previous.core())
+                && current.phase() == CoreStatus.Phase.ACTIVE
+                && !isSigning(current)) {
+            LOGGER.warn(
+                    "validatorIndex={} has stopped signing at lastSignedRound={}, quorumRound={}",
+                    config.validatorIndex(),
+                    current.lastSignedRound(),
+                    current.quorumRound());
+        }
         publishedNanos = System.nanoTime();
         status = sampler.createStatus(current, publishedNanos);
+    }
+
+    private static boolean isSigning(CoreStatus status) {
+        return status.phase() == CoreStatus.Phase.ACTIVE
+                && !status.maintenance().hasStoppedSigning();
     }
 
     /** Only after the first publishStatus. */

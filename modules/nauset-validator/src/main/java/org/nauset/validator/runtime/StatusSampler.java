@@ -33,9 +33,19 @@ final class StatusSampler {
                     .boxed()
                     .toList();
             sample = new ServiceStatus(
-                    core, connectedPeers, store.getUsedBytes(), store.getFreeDiskBytes(), store.isNearlyFull());
+                    core,
+                    connectedPeers,
+                    store.getUsedBytes(),
+                    store.getFreeDiskBytes(),
+                    store.isNearlyFull(),
+                    store.isFull());
         }
         return new ServiceStatus(
-                core, sample.connectedPeers(), sample.storedBytes(), sample.freeDiskBytes(), sample.isDiskNearlyFull());
+                core,
+                sample.connectedPeers(),
+                sample.storedBytes(),
+                sample.freeDiskBytes(),
+                sample.isDiskNearlyFull(),
+                sample.isDiskFull());
     }
 }

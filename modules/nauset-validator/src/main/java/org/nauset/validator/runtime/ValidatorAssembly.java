@@ -140,8 +140,7 @@ final class ValidatorAssembly {
         resources.addCleanup(new MonitoringServer(
                 config.network().metricsListenAddress(),
                 metrics::formatMetrics,
-                health::checkLiveness,
-                health::checkReadiness,
+                health::checkHealth,
                 threadPools.createThreadFactory("monitoring")));
         return health;
     }

@@ -30,7 +30,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
+import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.Polling;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
@@ -98,6 +100,7 @@ final class ApiFixture implements AutoCloseable {
     volatile long millisSinceCheckpoint;
     volatile long lagBlockCount;
     volatile boolean isDiskNearlyFull;
+    volatile MaintenanceStatus maintenance = MaintenanceStatus.STARTING;
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
     private final List<ManagedChannel> channels = new ArrayList<>();
@@ -237,7 +240,8 @@ final class ApiFixture implements AutoCloseable {
                 height,
                 ledger.nextPosition,
                 height + lagBlockCount,
-                0,
+                BackfillStatus.EMPTY,
+                maintenance,
                 millisSinceCheckpoint,
                 List.of(),
                 List.of(3),
@@ -247,6 +251,6 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 List.of());
-        return new ServiceStatus(core, List.of(1, 2), 0, 1234, isDiskNearlyFull);
+        return new ServiceStatus(core, List.of(1, 2), 0, 1234, isDiskNearlyFull, false);
     }
 }

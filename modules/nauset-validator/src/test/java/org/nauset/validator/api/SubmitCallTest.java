@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -76,13 +77,19 @@ final class SubmitCallTest {
         fixture.phase = CoreStatus.Phase.RECOVERING;
         assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("phase=RECOVERING");
         fixture.phase = CoreStatus.Phase.ACTIVE;
+        fixture.millisSinceCheckpoint = 9_000;
+        assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("millisSinceCheckpoint=9000");
+        // A pause of 5 s refuses nothing.
         fixture.millisSinceCheckpoint = 6_000;
-        assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("millisSinceCheckpoint=6000");
-        fixture.millisSinceCheckpoint = 0;
+        fixture.maintenance = new MaintenanceStatus(true, false, null, null);
+        assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("is muted");
+        fixture.maintenance = new MaintenanceStatus(false, true, null, null);
+        assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("has stopped signing");
+        fixture.maintenance = MaintenanceStatus.STARTING;
         fixture.isDiskNearlyFull = true;
         assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("freeDiskBytes=1234");
         assertThat(fixture.server.getCounters().getRefusalCount(ErrorCode.UNAVAILABLE))
-                .isEqualTo(3);
+                .isEqualTo(5);
         fixture.isDiskNearlyFull = false;
         assertThat(submitEnvelope(stream, envelope).hasError()).isFalse();
         fixture.revokeClient(gateway);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -24,8 +25,8 @@ class MonitoringServerTest {
     private final MonitoringServer server = new MonitoringServer(
             address,
             metricsText::join,
-            () -> new Health(true, "live"),
-            () -> new Health(false, "starting"),
+            (path, _) -> Map.of("/livez", new Health(true, "live"), "/readyz", new Health(false, "starting"))
+                    .get(path),
             Thread.ofPlatform().daemon().factory());
 
     @AfterEach

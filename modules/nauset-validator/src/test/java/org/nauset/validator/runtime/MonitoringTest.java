@@ -58,7 +58,19 @@ class MonitoringTest {
                     .containsPattern("nauset_fsync_duration_seconds_count [1-9]")
                     .containsPattern("nauset_unit_broadcast_delay_seconds_count [1-9]");
 
+            TestSupport.waitUntil(
+                    "a wipe is safe",
+                    () -> cluster.requestPath(0, "/maintenancez").body().equals("safe to wipe\n"));
+            assertThat(cluster.requestPath(0, "/maintenancez?operation=other").statusCode())
+                    .isEqualTo(404);
+
             cluster.stopValidators(3);
+            TestSupport.waitUntil(
+                    "a restart is unsafe",
+                    () -> cluster.requestPath(0, "/maintenancez?operation=restart")
+                                    .statusCode()
+                            == 503);
+            assertThat(cluster.requestPath(0, "/maintenancez").body()).contains("expected at least quorumSize=3");
             waitForSample(cluster, "nauset_peer_connected{peer=\"3\"} 0.0");
             waitForSample(cluster, "nauset_quorum_margin 0.0");
         }

@@ -11,7 +11,9 @@ import java.util.Random;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogStore;
@@ -26,7 +28,24 @@ import org.nauset.validator.api.ServiceStatus;
 class StatusSamplerTest {
     private static final long MIN_FREE_DISK_BYTES = 1000;
     private static final CoreStatus CORE_STATUS = new CoreStatus(
-            CoreStatus.Phase.ACTIVE, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), 0, 0, 0, 0, 0, List.of());
+            CoreStatus.Phase.ACTIVE,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            BackfillStatus.EMPTY,
+            MaintenanceStatus.STARTING,
+            0,
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of());
 
     private final Queue<Runnable> storeTasks = new ArrayDeque<>();
     private long freeDiskBytes = 5000;

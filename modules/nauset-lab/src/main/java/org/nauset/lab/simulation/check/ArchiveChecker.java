@@ -1,39 +1,85 @@
 package org.nauset.lab.simulation.check;
 
 import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.storage.StoreSettings;
 
-/** Compares a validator's stored blocks and indexes with the agreed chain. */
+/**
+ * Checks that no history is lost. A block is recoverable if an honest validator still has an intact copy, or would have one
+ * had it discarded nothing that it must keep. Every directory that should hold such a block must hold it.
+ */
 public final class ArchiveChecker {
-    private ArchiveChecker() {}
-
-    /** True if the archive lacks a block up to lastHeight that backfill must obtain from the cluster's archives. */
-    public static boolean hasGap(BlockArchive archive, long lastHeight, List<BlockArchive> clusterArchives) {
-        for (long height = archive.findMissingHeight(1);
-                height <= lastHeight;
-                height = archive.findMissingHeight(height + 1)) {
-            if (!isRemovedByRetention(height, clusterArchives)) {
-                return true;
-            }
+    /**
+     * One running, honest validator.
+     *
+     * @param dataHeights the intact blocks in the files of its data directory, as read offline; likewise archiveHeights
+     * @param keptHeights the blocks that it must still have, according to the simulator's own record
+     */
+    public record Holder(
+            StoreSettings settings,
+            BlockArchive blocks,
+            LongRanges dataHeights,
+            LongRanges archiveHeights,
+            LongRanges keptHeights) {
+        /** The heights that belong in the data directory. Files may outlast their removal by retention. */
+        LongRanges getRetainedHeights() {
+            return settings.retentionBytes() == StoreSettings.UNLIMITED_RETENTION
+                    ? LongRanges.from(1)
+                    : blocks.getLogHeights();
         }
-        return false;
     }
 
-    /** Checks every retained height up to lastHeight. */
-    public static void checkArchive(
-            LedgerChecker ledger,
-            int validatorIndex,
-            BlockArchive archive,
-            long lastHeight,
-            List<BlockArchive> clusterArchives) {
-        for (long height = archive.getFirstRetainedHeight(); height <= lastHeight; height++) {
-            if (isRemovedByRetention(height, clusterArchives)) {
-                continue;
-            }
-            CertifiedBlock block = archive.readBlock(height);
+    private final long lastHeight;
+    private final LongRanges recoverableHeights;
+
+    public ArchiveChecker(List<Holder> holders, long lastHeight) {
+        this.lastHeight = lastHeight;
+        recoverableHeights = holders.stream()
+                .map(holder -> holder.dataHeights()
+                        .intersect(holder.getRetainedHeights())
+                        .unite(holder.archiveHeights())
+                        .unite(holder.keptHeights()))
+                .reduce(LongRanges.EMPTY, LongRanges::unite)
+                .intersect(LongRanges.of(1, lastHeight));
+    }
+
+    /** Reads nothing through the store, so only the store's own scrub can have found any damage. */
+    public @Nullable InvariantViolation findLackingBlocks(Holder holder) {
+        LongRanges dataGaps =
+                recoverableHeights.intersect(holder.getRetainedHeights()).subtract(holder.dataHeights());
+        // The newest file is published once it is complete.
+        long lastArchivedHeight = holder.settings().archiveDisk() == null
+                ? 0
+                : lastHeight - holder.settings().fileBlockCount();
+        LongRanges archiveGaps = recoverableHeights
+                .intersect(LongRanges.of(1, lastArchivedHeight))
+                .subtract(holder.archiveHeights());
+        LongRanges unservedHeights =
+                selectServedHeights(holder).subtract(holder.blocks().getStoredHeights());
+        return dataGaps.unite(archiveGaps).unite(unservedHeights).isEmpty()
+                ? null
+                : new InvariantViolation(
+                        "repaired_history",
+                        String.format(
+                                Locale.ROOT,
+                                "validator=%d has dataGaps=%s, archiveGaps=%s, unservedHeights=%s",
+                                holder.settings().validatorIndex(),
+                                dataGaps,
+                                archiveGaps,
+                                unservedHeights));
+    }
+
+    /** Compares what the store serves, and its indexes, with the agreed chain. */
+    public void checkServedBlocks(LedgerChecker ledger, Holder holder) {
+        int validatorIndex = holder.settings().validatorIndex();
+        for (long height : selectServedHeights(holder)) {
+            CertifiedBlock block = holder.blocks().readBlock(height);
             if (block == null || block.getHeight() != height) {
                 throw new InvariantViolation(
                         "durable_blocks", "validator=" + validatorIndex + " lacks the block at height=" + height);
@@ -41,18 +87,16 @@ public final class ArchiveChecker {
             ledger.checkReportedBlock(validatorIndex, block);
             LedgerChecker.checkBlockContent(block);
             if (!block.entries().isEmpty()) {
-                checkIndexes(validatorIndex, archive, height, block.entries().getFirst());
-                checkIndexes(validatorIndex, archive, height, block.entries().getLast());
+                checkIndexes(
+                        validatorIndex, holder.blocks(), height, block.entries().getFirst());
+                checkIndexes(
+                        validatorIndex, holder.blocks(), height, block.entries().getLast());
             }
         }
     }
 
-    /** True if retention has deleted the block somewhere and no archive holds it. */
-    private static boolean isRemovedByRetention(long height, List<BlockArchive> archives) {
-        return archives.stream().anyMatch(archive -> height < archive.getFirstRetainedHeight())
-                && archives.stream()
-                        .allMatch(archive -> height < archive.getFirstRetainedHeight()
-                                || archive.findMissingHeight(height) == height);
+    private LongRanges selectServedHeights(Holder holder) {
+        return recoverableHeights.intersect(LongRanges.from(holder.blocks().getFirstRetainedHeight()));
     }
 
     private static void checkIndexes(int validatorIndex, BlockArchive archive, long height, Entry entry) {

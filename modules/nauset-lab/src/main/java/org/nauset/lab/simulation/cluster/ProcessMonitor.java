@@ -117,6 +117,7 @@ final class ProcessMonitor {
         if (validator.isHonest()) {
             checkSkippedBlocks(height - 1);
             cluster.ledger.recordHonestBlock(height);
+            validator.getDisk().recordStoredBlock(height);
         }
     }
 
@@ -140,6 +141,7 @@ final class ProcessMonitor {
     void recordStart(CoreStatus startStatus) {
         replayedOwnRound = startStatus.newestRounds().get(index);
         reportedHeight = startStatus.certifiedHeight();
+        validator.getDisk().recordStart(reportedHeight);
         checkCondition(
                 reportedHeight >= validator.claimedSnapshotHeight
                         || validator.getDisk().isCorrupted(),

@@ -52,6 +52,10 @@ public final class SimulatedValidator {
         return process;
     }
 
+    public long getClaimedSnapshotHeight() {
+        return claimedSnapshotHeight;
+    }
+
     public boolean isHonest() {
         return cluster.isHonest(index);
     }
@@ -140,6 +144,7 @@ public final class SimulatedValidator {
             process.endProcess();
             process = null;
             cluster.network.detachEndpoint(index);
+            context.coverage().addCount("repaired_blocks", disk.getRepairedBlockCount());
             disk.closeProcessFiles();
         }
     }

@@ -1,13 +1,13 @@
 package org.nauset.lab.simulation.cluster;
 
 import com.google.common.base.Throwables;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
@@ -16,7 +16,7 @@ import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
-import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.StoreSettings;
 
 /** A validator's disk, the faults injected into it, and the operator's commands on it. */
 public final class ValidatorDisk {
@@ -24,39 +24,65 @@ public final class ValidatorDisk {
     enum FailureCause {
         FULL_DISK,
         POWER_LOSS,
+        READ_ERROR,
         CORRUPTION
     }
 
+    /** Covers the logged units above the highest round that an honest validator has sent. */
+    private static final int ROUND_MARGIN = 4;
+
     private final SeededRandom random;
-    private final ValidatorOptions options;
-    private final SimulatedDisk disk = new SimulatedDisk();
-    private long extraDelayMicros;
+    private final ProcessTiming timing;
+    private final StoreSettings settings;
+    private final SimulatedVolume data;
+    /** Stays empty unless the settings have an archive. */
+    private final SimulatedVolume archive;
+
+    /** The blocks that this validator has stored and must keep, less those of which an injected fault destroyed a copy. */
+    private LongRanges keptHeights = LongRanges.EMPTY;
+
+    private @Nullable LogStore runningStore;
     private long mutationsUntilPowerLoss = Long.MAX_VALUE;
-    private long capacityBytes = Long.MAX_VALUE;
+    private int replacementCount;
     private boolean isCorrupted;
 
     ValidatorDisk(SeededRandom random, ValidatorOptions options) {
         this.random = random;
-        this.options = options;
+        timing = options.timing();
+        settings = options.storeSettings();
+        data = new SimulatedVolume(new SimulatedDisk(), settings, random);
+        archive = new SimulatedVolume(
+                settings.archiveDisk() instanceof SimulatedDisk archiveDisk ? archiveDisk : new SimulatedDisk(),
+                settings,
+                random);
         runOperatorCommand(SigningState::initializeStore);
+        wipeArchive();
     }
 
-    /** True from a flipped byte until the whole disk is replaced, because the damage may be found at any time. */
+    public StoreSettings getSettings() {
+        return settings;
+    }
+
+    public SimulatedVolume getData() {
+        return data;
+    }
+
+    public SimulatedVolume getArchive() {
+        return archive;
+    }
+
+    public LongRanges getKeptHeights() {
+        return keptHeights;
+    }
+
+    /** True from a flip in recent data until the whole disk is replaced, because the damage may be found at any time. */
     public boolean isCorrupted() {
         return isCorrupted;
     }
 
-    public void setExtraDelayMicros(long extraDelayMicros) {
-        this.extraDelayMicros = extraDelayMicros;
-    }
-
-    public void setFull(boolean isFull) {
-        capacityBytes = isFull ? disk.getUsedBytes() + random.drawLogUniform(1, 20_000) : Long.MAX_VALUE;
-        disk.setCapacityBytes(capacityBytes);
-    }
-
     public void losePower() {
-        disk.crash(new Random(random.nextLong()));
+        data.disk.crash(new Random(random.nextLong()));
+        archive.disk.crash(new Random(random.nextLong()));
     }
 
     /** The next process loses power after mutationCount disk operations. */
@@ -70,7 +96,7 @@ public final class ValidatorDisk {
 
     /** Copies the disk, and returns the action that restores the copy. */
     public Runnable createBackup() {
-        SimulatedDisk backup = disk.createCopy();
+        SimulatedDisk backup = data.disk.createCopy();
         return () -> restoreBackup(backup);
     }
 
@@ -82,43 +108,84 @@ public final class ValidatorDisk {
         runOperatorCommand(SigningState::removeMark);
     }
 
-    /** Half of the flips are near the end of a file, where damage resembles a torn write. */
+    /** Inverts a byte of any file in the data directory. */
     public void flipByte() {
-        List<String> names = disk.listAllFiles();
-        if (names.isEmpty()) {
-            return;
-        }
-        String name = random.drawElement(names);
-        try (DiskFile file = disk.openForReading(name)) {
-            long size = file.getSize();
-            if (size > 0) {
-                disk.flipByte(
-                        name, random.nextBoolean() ? random.nextLong(size) : size - random.drawLogUniform(1, size));
-                isCorrupted = true;
+        keptHeights = keptHeights.subtract(data.flipByte(data.disk.listAllFiles()));
+        isCorrupted = true;
+    }
+
+    public void flipArchiveByte() {
+        keptHeights = keptHeights.subtract(archive.flipByte(archive.disk.listAllFiles()));
+    }
+
+    /** The durable snapshot height from which the files that are sealed at round hold only old data. */
+    public long computeAgedHeight(long round) {
+        return round + settings.genesis().parameters().gcDepth() + ROUND_MARGIN;
+    }
+
+    /** Returns the action that inverts a byte in one of the files that are sealed now, unless the disk has been replaced. */
+    public Runnable prepareSealedFileFlip() {
+        List<String> names = new ArrayList<>(data.disk.listAllFiles());
+        names.removeIf(name -> name.endsWith(".snapshot"));
+        // The newest two segments are the open one and the prepared one.
+        names.removeAll(names.reversed().stream()
+                .filter(name -> name.endsWith(".log"))
+                .limit(2)
+                .toList());
+        int expectedReplacementCount = replacementCount;
+        return () -> {
+            if (replacementCount == expectedReplacementCount) {
+                keptHeights = keptHeights.subtract(data.flipByte(names));
             }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+        };
+    }
+
+    /** Replaces the archive, if there is one, with an empty one. Call while no process runs. */
+    public void wipeArchive() {
+        if (settings.archiveDisk() != null) {
+            archive.disk.rollBackTo(new SimulatedDisk());
+            archive.runWithoutFaults(() -> LogStore.initializeArchive(settings));
+            // Retention may have decided on any removal that the old archive permitted.
+            keptHeights = hasRetention() ? LongRanges.EMPTY : keptHeights.intersect(data.readIntactHeights());
         }
+    }
+
+    void recordStoredBlock(long height) {
+        if (!isCorrupted && (!hasRetention() || settings.archiveDisk() != null)) {
+            keptHeights = keptHeights.unite(LongRanges.of(height));
+        }
+    }
+
+    /** A crash loses the newest blocks. */
+    void recordStart(long certifiedHeight) {
+        keptHeights = keptHeights.intersect(LongRanges.of(1, certifiedHeight));
     }
 
     ValidatorStore openStore(ProcessLoop loop, Executor callbackExecutor, Consumer<Throwable> fatalErrorHandler) {
-        disk.failAfterMutations(mutationsUntilPowerLoss);
+        data.disk.failAfterMutations(mutationsUntilPowerLoss);
         mutationsUntilPowerLoss = Long.MAX_VALUE;
-        ProcessTiming timing = options.timing();
         StoreExecutors executors = new StoreExecutors(
-                loop.createExecutor(() -> random.nextLong(timing.writeMicros() + extraDelayMicros / 4 + 1)),
-                loop.createExecutor(() -> random.nextLong(timing.syncMicros() + extraDelayMicros + 1)),
-                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + extraDelayMicros + 1)),
-                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + extraDelayMicros + 1)),
-                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.writeMicros() + data.extraDelayMicros / 4 + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.syncMicros() + data.extraDelayMicros + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + data.extraDelayMicros + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + data.extraDelayMicros + 1)),
+                loop.createExecutor(() -> random.nextLong(timing.taskMicros() + archive.extraDelayMicros + 1)),
                 Runnable::run,
                 callbackExecutor,
                 fatalErrorHandler);
-        return LogStore.open(disk, options.storeSettings(), executors);
+        runningStore = LogStore.open(data.disk, settings, executors);
+        return runningStore;
+    }
+
+    /** The damaged blocks of the data directory that the running process has replaced. */
+    long getRepairedBlockCount() {
+        return runningStore == null ? 0 : runningStore.getHistoryStatus().data().repairedBlockCount();
     }
 
     void closeProcessFiles() {
-        disk.killProcess();
+        runningStore = null;
+        data.disk.killProcess();
+        archive.disk.killProcess();
     }
 
     /** Returns null if no injected fault explains failure. */
@@ -129,25 +196,34 @@ public final class ValidatorDisk {
         }
         return switch (String.valueOf(Throwables.getRootCause(failure).getMessage())) {
             case "No space left on device" -> FailureCause.FULL_DISK;
+            case SimulatedDisk.READ_ERROR_MESSAGE -> FailureCause.READ_ERROR;
             case "Input/output error" -> FailureCause.POWER_LOSS;
             default -> isCorrupted ? FailureCause.CORRUPTION : null;
         };
     }
 
+    private boolean hasRetention() {
+        return settings.retentionBytes() != StoreSettings.UNLIMITED_RETENTION;
+    }
+
+    /** The machine is switched off for the replacement. */
     private void restoreBackup(SimulatedDisk backup) {
-        disk.rollBackTo(backup);
+        losePower();
+        data.disk.rollBackTo(backup);
+        keptHeights = archive.readIntactHeights();
+        replacementCount++;
         isCorrupted = false;
     }
 
     /** Closing the store writes and syncs on the calling thread, so no executor needs to run. */
     private void runOperatorCommand(Consumer<ValidatorStore> command) {
-        disk.setCapacityBytes(Long.MAX_VALUE);
         StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {
             throw new InvariantViolation("no_exception", "an operator command threw " + failure, failure);
         });
-        try (LogStore store = LogStore.open(disk, options.storeSettings(), executors)) {
-            command.accept(store);
-        }
-        disk.setCapacityBytes(capacityBytes);
+        data.runWithoutFaults(() -> {
+            try (LogStore store = LogStore.open(data.disk, settings, executors)) {
+                command.accept(store);
+            }
+        });
     }
 }

@@ -4,6 +4,7 @@ import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.HighLoadTuning;
 import org.nauset.consensus.port.ParentOverride;
+import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
@@ -26,7 +27,8 @@ public record ValidatorOptions(
             int validatorIndex,
             long roundIntervalMillis,
             Genesis genesis,
-            boolean hasRetention,
+            double retentionProbability,
+            double archiveProbability,
             ParentOverride parentOverride,
             SeededRandom random) {
         CoreTuning tuning = new CoreTuning(
@@ -39,10 +41,16 @@ public record ValidatorOptions(
                 .withHighLoad(validatorIndex % 2 == 0 ? HighLoadTuning.DEFAULTS : new HighLoadTuning(20, 100, 50, 60));
         StoreSettings storeSettings = StoreSettings.createDefaults(genesis, validatorIndex)
                 .withSegmentBytes(random.drawOneOf(4 << 10, 32 << 10, 256 << 10, 128 << 20))
-                .withBlockCacheBytes(random.drawOneOf(0, 16 << 10, 64 << 20));
-        if (hasRetention && random.drawBoolean(0.7)) {
-            storeSettings = storeSettings.withRetention(random.drawLogUniform(1 << 10, 256 << 10), null);
-        }
+                .withBlockCacheBytes(random.drawOneOf(0, 16 << 10, 64 << 20))
+                .withRetention(
+                        random.drawBoolean(retentionProbability)
+                                ? random.drawLogUniform(1 << 10, 256 << 10)
+                                : StoreSettings.UNLIMITED_RETENTION,
+                        random.drawBoolean(archiveProbability) ? new SimulatedDisk() : null)
+                .withFileBlockCount(random.drawOneOf(4, 10, 32))
+                // Without a reserve, the store learns of a full disk from a failed write.
+                .withMinFreeDiskBytes(random.drawOneOf(0, 8 << 10, 1 << 30))
+                .withScrub(random.drawOneOf(4 << 20, 16 << 20), random.drawOneOf(1000, 5000));
         return new ValidatorOptions(settings, storeSettings, ProcessTiming.drawTiming(random), parentOverride);
     }
 }

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.Disk;
@@ -21,6 +22,8 @@ import org.nauset.storage.disk.DiskFile;
  * operations. Every kind of crash releases the lock and invalidates the open files.
  */
 public final class SimulatedDisk implements Disk {
+    public static final String READ_ERROR_MESSAGE = "Input/output error in a read";
+
     /** A creation (no removedName), a deletion (no addedName) or a rename, which persists atomically or not at all. */
     private record DirectoryChange(
             @Nullable String removedName, @Nullable String addedName, SimulatedFile file) {
@@ -45,6 +48,7 @@ public final class SimulatedDisk implements Disk {
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long remainingMutationCount = Long.MAX_VALUE;
+    private BooleanSupplier isReadFailing = () -> false;
     private int processGeneration;
     private boolean isLocked;
 
@@ -93,6 +97,17 @@ public final class SimulatedDisk implements Disk {
     /** After mutationCount further mutations or syncs, all of them fail until the next crash. */
     public void failAfterMutations(long mutationCount) {
         remainingMutationCount = mutationCount;
+    }
+
+    /** Each read fails if isFailing returns true. */
+    public void setReadFault(BooleanSupplier isFailing) {
+        isReadFailing = isFailing;
+    }
+
+    /** Returns 0 if the file does not exist. */
+    public long getFileSize(String name) {
+        SimulatedFile file = files.get(name);
+        return file == null ? 0 : file.getSize();
     }
 
     /** Inverts one byte on the medium. */
@@ -226,6 +241,9 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public Bytes read(long offset, int length) throws IOException {
+            if (isReadFailing.getAsBoolean()) {
+                throw new IOException(READ_ERROR_MESSAGE);
+            }
             return getOpenFile().read(offset, length);
         }
 

@@ -11,6 +11,7 @@ public final class FaultSchedule {
     private final FaultPeriod period;
     private final MachineFaults machineFaults;
     private final DataLossFaults dataLossFaults;
+    private final HistoryFaults historyFaults;
     private final NetworkFaults networkFaults;
     private final List<FaultKind> enabledKinds;
     private final long meanGapMicros;
@@ -20,6 +21,7 @@ public final class FaultSchedule {
         period = new FaultPeriod(cluster, durationMicros);
         machineFaults = new MachineFaults(cluster, period);
         dataLossFaults = new DataLossFaults(cluster, period);
+        historyFaults = new HistoryFaults(cluster, period);
         networkFaults = new NetworkFaults(cluster, period);
         List<FaultKind> kinds = List.of(FaultKind.values());
         enabledKinds = context.random().drawSample(kinds, context.random().drawOneOf(1, 2, 3, 4, 6, 9, kinds.size()));
@@ -65,6 +67,11 @@ public final class FaultSchedule {
             case DISK_WIPE -> dataLossFaults.injectWipe();
             case DISK_ROLLBACK -> dataLossFaults.injectRollback();
             case FLIPPED_BYTE -> dataLossFaults.injectFlippedByte();
+            case FLIPPED_OLD_BYTE -> historyFaults.injectFlippedOldBytes();
+            case FLIPPED_ARCHIVE_BYTE -> historyFaults.injectFlippedArchiveBytes();
+            case ARCHIVE_WIPE -> historyFaults.injectArchiveWipes();
+            case ARCHIVE_OUTAGE -> historyFaults.injectArchiveOutages();
+            case READ_ERRORS -> historyFaults.injectReadErrors();
             case DISK_FULL -> machineFaults.injectFullDisks();
             case SLOW_DISK -> machineFaults.injectSlowDisks();
             case CLOCK_SKEW -> machineFaults.injectClockSkew();

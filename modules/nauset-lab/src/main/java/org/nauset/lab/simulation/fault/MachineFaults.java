@@ -68,16 +68,16 @@ final class MachineFaults {
     void injectFullDisks() {
         for (SimulatedValidator validator : period.drawValidators()) {
             context.recordEvent("full_disks", validator.getIndex());
-            validator.getDisk().setFull(true);
-            period.scheduleRepair(() -> validator.getDisk().setFull(false));
+            validator.getDisk().getData().setFull(true);
+            period.scheduleRepair(() -> validator.getDisk().getData().setFull(false));
         }
     }
 
     void injectSlowDisks() {
         for (SimulatedValidator validator : period.drawValidators()) {
             context.recordEvent("slow_disks", validator.getIndex());
-            validator.getDisk().setExtraDelayMicros(random.drawLogUniform(20_000, 1_500_000));
-            period.scheduleRepair(() -> validator.getDisk().setExtraDelayMicros(0));
+            validator.getDisk().getData().setExtraDelayMicros(random.drawLogUniform(20_000, 1_500_000));
+            period.scheduleRepair(() -> validator.getDisk().getData().setExtraDelayMicros(0));
         }
     }
 

@@ -149,7 +149,7 @@ class CatchUpTest {
     void downloadsPauseWhileTheDiskIsBehind() {
         ScriptedCluster cluster = createCluster(4, 1000);
         long height = leaveValidatorBehind(cluster, 12_000, 6000);
-        cluster.getValidator(0).getDisk().setExtraDelayMicros(1_000_000_000);
+        cluster.getValidator(0).getDisk().getData().setExtraDelayMicros(1_000_000_000);
 
         cluster.startValidator(0);
         cluster.runFor(10_000);

@@ -20,7 +20,8 @@ class FullDiskClusterTest {
         List<Integer> fullIndexes = ALL_INDEXES.subList(0, fullCount);
         SimulatedProcess process = cluster.getProcess(0);
 
-        fullIndexes.forEach(index -> cluster.getValidator(index).getDisk().setFull(true));
+        fullIndexes.forEach(
+                index -> cluster.getValidator(index).getDisk().getData().setFull(true));
         cluster.runFor(500);
         long lastSignedRound = cluster.getStatus(0).lastSignedRound();
         cluster.runFor(15_000);
@@ -28,7 +29,8 @@ class FullDiskClusterTest {
         assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(lastSignedRound);
         cluster.assertStoredBlocks(0, blocks);
 
-        fullIndexes.forEach(index -> cluster.getValidator(index).getDisk().setFull(false));
+        fullIndexes.forEach(
+                index -> cluster.getValidator(index).getDisk().getData().setFull(false));
         cluster.waitForIdenticalBlocks(10);
         cluster.runLoad(100, 100, ALL_INDEXES);
 

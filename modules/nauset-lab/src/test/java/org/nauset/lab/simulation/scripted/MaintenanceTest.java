@@ -1,0 +1,119 @@
+package org.nauset.lab.simulation.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.MaintenanceStatus;
+import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.scenario.FaultAction;
+import org.nauset.lab.simulation.cluster.ProcessTiming;
+import org.nauset.protocol.block.CertifiedBlock;
+
+/** What /maintenancez and /readyz learn from the core. */
+class MaintenanceTest {
+    @Test
+    void replacingEveryDiskWhenItIsSafeLosesNoBlock() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.snapshotInterval = 10);
+        cluster.runByteLoad(1000, 100, List.of(0));
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(600);
+        // Backfill takes far longer than rejoining.
+        cluster.delayDeliveries(delivery -> delivery.message() instanceof BlockReply ? 2000 : 0);
+
+        int historyWaitCount = 0;
+        for (int index : cluster.listRunningIndexes()) {
+            cluster.waitUntil(
+                    "three signers", () -> getMaintenance(cluster, index).restartObstacle() == null);
+            historyWaitCount += getMaintenance(cluster, index).wipeObstacle() == null ? 0 : 1;
+            cluster.waitUntil("two copies", () -> getMaintenance(cluster, index).wipeObstacle() == null);
+            cluster.replaceDisk(index);
+            cluster.runFor(300);
+            cluster.waitUntilAll("readiness", status -> status.phase() == CoreStatus.Phase.ACTIVE);
+        }
+
+        assertThat(historyWaitCount).isPositive();
+        cluster.waitForHeight(cluster.getReportedHeight());
+        cluster.listRunningIndexes().forEach(index -> cluster.assertStoredBlocks(index, blocks));
+    }
+
+    @Test
+    void validatorWithAHungDiskIsNoSignerToItselfOrItsPeers() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.runFor(5000);
+        assertThat(getMaintenance(cluster, 1)).isEqualTo(new MaintenanceStatus(false, false, null, null));
+
+        cluster.getValidator(0).getDisk().getData().setExtraDelayMicros(1_000_000_000);
+        cluster.runFor(6000);
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+        assertThat(getMaintenance(cluster, 0)).isEqualTo(new MaintenanceStatus(false, true, null, null));
+        assertThat(getMaintenance(cluster, 1).restartObstacle()).contains("signingPeerCount=2", "Peers [0]");
+    }
+
+    @Test
+    void validatorThatWaitsForAQuorumHasNotStoppedSigning() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.stopValidator(2);
+        cluster.stopValidator(3);
+        cluster.runFor(300);
+        assertThat(getMaintenance(cluster, 0).wipeObstacle()).contains("2, 3]");
+
+        cluster.runFor(10_000);
+
+        assertThat(getMaintenance(cluster, 0).hasStoppedSigning()).isFalse();
+    }
+
+    @Test
+    void frozenProcessHasNotStoppedSigningWhenItResumes() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.timing = new ProcessTiming(1000, 0, 0, 20_000));
+        cluster.pauseRounds();
+        cluster.runFor(500);
+        cluster.getValidator(0).changePauseCount(1);
+        cluster.resumeRounds();
+        cluster.runFor(6000);
+
+        cluster.getValidator(0).changePauseCount(-1);
+
+        for (int millis = 0; millis < 500; millis++) {
+            cluster.runFor(1);
+            assertThat(getMaintenance(cluster, 0).hasStoppedSigning()).isFalse();
+        }
+    }
+
+    @Test
+    void mutedPeerIsNoSigner() {
+        ScriptedCluster cluster = new ScriptedCluster(script ->
+                script.lies = List.of(Fault.createLie(2, Fault.NO_END_SECONDS, FaultAction.FORK, List.of(3), 2)));
+        cluster.runFor(1000);
+        assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
+
+        cluster.waitUntilAll(
+                "the fork proof", status -> status.mutedValidators().contains(3));
+        cluster.runFor(300);
+
+        assertThat(getMaintenance(cluster, 0).restartObstacle()).contains("Peers [3]");
+    }
+
+    @Test
+    void peersOfVersion1PermitARestartButVouchForNoBlock() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        for (int peer : List.of(2, 3)) {
+            cluster.simulation.getNetwork().setPeerVersion(peer, PeerVersion.V1);
+            cluster.runFor(100);
+            cluster.simulation.getNetwork().resetConnection(0, peer);
+        }
+
+        cluster.runFor(5000);
+
+        assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
+        assertThat(getMaintenance(cluster, 0).wipeObstacle())
+                .contains("fewer than 2 peers", "from height=1 ", "Peers [2, 3]");
+    }
+
+    private static MaintenanceStatus getMaintenance(ScriptedCluster cluster, int index) {
+        return cluster.getStatus(index).maintenance();
+    }
+}

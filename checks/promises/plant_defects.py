@@ -10,7 +10,7 @@ from reduction import parse_leaf, reduce_lines
 
 # Field indexes, counting the line type.
 RECEIPT_GATEWAY, RECEIPT_DIGEST, RECEIPT_PATH = 2, 10, 11
-ENTRY_POSITION, ENTRY_CLIENT, ENTRY_PAYLOAD = 1, 4, 7
+ENTRY_POSITION, ENTRY_MEMBER, ENTRY_CLIENT, ENTRY_PAYLOAD = 1, 3, 4, 7
 SUBMIT_PAYLOAD = 4
 TIME = 1
 
@@ -111,7 +111,10 @@ def swap_blocks(rows):
 
 
 def add_unknown_client(rows):
-    rows.insert(-1, rows[-2][:ENTRY_CLIENT] + [flip_last_bit(rows[-2][ENTRY_CLIENT])] + rows[-2][ENTRY_CLIENT + 1 :])
+    """Its member does not exist, so it cannot be the liar that enrols gateways."""
+    row = rows[-2].copy()
+    row[ENTRY_MEMBER], row[ENTRY_CLIENT] = "999", flip_last_bit(row[ENTRY_CLIENT])
+    rows.insert(-1, row)
 
 
 def delay_rows(line_type):

@@ -45,3 +45,42 @@ The result is an ordinary envelope with several payloads; nothing after unit cre
   round there is none, and each envelope is 32 bytes longer.
 - A heavy gateway that spread its envelopes over validators one by one defeated merging. It now sends runs of 40.
 - An envelope is no longer atomic: a lying validator can drop its leading payloads, which the gateway then resends.
+
+## One check per chain at admission
+
+With 3,500 instructions/s per validator, which is 220,000/s on 64, signatures took 0.15 of the client event loops' 0.41 cores. Envelopes of
+one request that continue one another are now merged before the check, so only the signature that is stored gets checked.
+
+Four validators on an otherwise idle 32-core machine, 560 independent gateways at 14,000/s, `atlantic`, rounds of 250 ms so that gateways
+flush as they do near capacity; three alternating runs, in cores per validator.
+
+| | Client event loops | Process |
+|---|---|---|
+| One check per envelope | 0.37, 0.36, 0.34 | 0.57, 0.54, 0.51 |
+| **One per chain** | 0.27, 0.27, 0.25 | 0.46, 0.44, 0.44 |
+
+## Enrolments in the same batch
+
+A pass could not check an instruction whose gateway was not registered yet, so execution started another pass after each enrolment. A unit
+with 256 such pairs gave honest gateways a p99 of 5.5 s. A pass now also uses the keys in the enrolments of all decided batches. An ID
+commits to its key, so the verdict is the same whether or not the enrolment turns out valid. Using only the unit's own enrolments was
+rejected: colluders could enrol in one unit and submit in the next.
+
+## Changes not made
+
+Simulation of 64 validators on `atlantic` with up to 15 ms per task; 2 s of one seed each.
+
+| Case | Spare verifiers | Signatures checked | Units unattested when ordered | p50, ms |
+|---|---|---|---|---|
+| Pauses of up to 40 ms | 2 | 35% | 0.16% | 302 |
+| | 0 | 32% | 0.62% | 299 |
+| 21 frozen | 2 | 58% | 0 | 499 |
+| | 0 | 54% | 0 | 499 |
+
+- **No spare verifiers** would save 9% of the checks, about 0.03 cores. The simulator charges nothing for a check after ordering, and without
+  spares one slow host would cause it for a third of all units. They stay.
+- **A shorter attestation delay** was suspected to matter with exactly q validators alive. It does not: on hosts, checkpoints were 3.0 rounds
+  behind without faults and 3.1 with 21 frozen. The rounds themselves took 110 ms in place of 54.
+- **Execution and the Merkle tree.** In a profile at 103,000 entries/s on a busy machine, execution took under 0.01 cores. The tree took 0.08,
+  nearly all in SHA-256, which only a change of format would reduce.
+- **Pairings.** Decompressing shares as they arrive would save 0.65 ms per checkpoint, by the figures in [cryptography](cryptography.md).

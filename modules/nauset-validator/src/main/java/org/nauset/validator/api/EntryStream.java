@@ -10,7 +10,7 @@ final class EntryStream {
     /** Lets the next chunk be read and encoded while the transport sends the previous one. */
     static final int READY_THRESHOLD_BYTES = ApiMessages.TARGET_MESSAGE_BYTES;
 
-    /** The default block cache holds about twice as many entries of 300 bytes. */
+    /** Blocks this recent are cached or in the log, not only in the archive directory. */
     private static final int MAX_LIVE_LAG_ENTRIES = 50_000;
 
     private final ApiContext context;

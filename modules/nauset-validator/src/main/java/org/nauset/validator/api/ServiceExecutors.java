@@ -74,7 +74,7 @@ final class ServiceExecutors implements AutoCloseable {
         return readerExecutor;
     }
 
-    /** For entry streams whose next block is cached, which a slow archive must not delay. */
+    /** For entry streams whose next block is recent, which a slow archive must not delay. */
     FairExecutor getLiveReaderExecutor() {
         return liveReaderExecutor;
     }

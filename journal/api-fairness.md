@@ -1,0 +1,44 @@
+# Sharing the client API
+
+## Problem
+
+Release 0.1.0 had a fixed limit per key or per member for each resource, and refused whoever came last. Revoked keys could hold
+every connection, or their member's whole buffer, so that the member's correct gateways were disconnected. Handshakes and receipt
+replay had no limit on CPU time: in every collapse on 64 hosts, replay alone cost 0.1 to 0.3 cores (prototype runs).
+
+## Resources
+
+| Option | Result |
+|---|---|
+| A fixed quota of 1 / n per member | Not built: one member may own most gateways. The existing quota for entry streams showed it. Four validators had 4 x 32 streams for one member, so some of its 132 readers could never be served. |
+| **One capacity, and eviction of the largest holder** | Kept, as `SharedResource`, for all six resources |
+| End an evicted call with an error status | Not built: the status waits behind the unread responses and frees nothing. An eviction closes the connection. |
+| Unauthenticated connections as one more member | Not built: an outsider could then take half of the connections from a large member. They have a reserve of a fifth, so they can neither evict members nor be locked out by them. |
+
+Among equal holders the requester loses, or equal members would evict one another for ever. For handshakes the oldest loses, or idle
+sockets would exclude everyone. The search for the largest holder is linear; it runs only at the capacity.
+
+## CPU time
+
+| Option | Result |
+|---|---|
+| Threads of low priority | Not built: they share locks with the event loops |
+| TLS on an event loop of its own | Not built: the channel would have to move between loops, and HTTP/2, the token and the calls would still run on the live one |
+| Pace `accept` | Not built: the listen backlog is one queue for all addresses |
+| **Hold a new connection's bytes before TLS, and release them in turns** | Kept. One mechanism then covers handshakes, tokens and floods of calls. |
+
+- Turns are charged in thread CPU time. Elapsed time would charge a collection pause to whoever was running.
+- A slice grows with the time that it waited for its event loop. Fixed slices would repeat the starvation of one accept per iteration
+  ([overload control](overload-control.md)).
+- The first pause rule ignored the slice's own duration. In the simulated test, an executor with 1 ms tasks got 13% of a core beside one
+  with 50 ms tasks, of a budget of 50%.
+- The burst of 2 CPU-seconds is an estimate for 1,100 connections to a cold process, not a measurement.
+
+On 64 hosts with 21 validators frozen and later killed (one run), the budgets were nearly unused: 0.013 to 0.04 cores per validator,
+readers included.
+
+## Known weaknesses
+
+- The event loops' time for reading `Submit` requests is not divided among members; only their signature checks are.
+- Behind one address, as with a load balancer, an outsider's handshakes compete with the members'.
+- Refusals on one stream share a response every 20 ms. That gain was not measured.

@@ -17,11 +17,10 @@ public final class ParentResolver {
      * What keeps a unit pending.
      *
      * @param absentSlots the slots of the parents that are neither satisfied nor pending
-     * @param pendingParent one parent that is itself pending, if the parents are known
+     * @param pendingParents the parents that are themselves pending, if the parents are known
      * @param needsParentList true if every slot is filled but the control hash differs, which follows a fork
      */
-    public record MissingParents(
-            List<Slot> absentSlots, @Nullable PendingUnit pendingParent, boolean needsParentList) {}
+    public record MissingParents(List<Slot> absentSlots, List<PendingUnit> pendingParents, boolean needsParentList) {}
 
     public ParentResolver(UnitGraph graph, PendingUnits pendingUnits) {
         this.graph = graph;
@@ -32,18 +31,18 @@ public final class ParentResolver {
         List<Slot> absentSlots = inferStrongParents(unit, List.of(), Integer.MAX_VALUE);
         boolean isResolved = isResolved(unit);
         boolean needsParentList = !isResolved && absentSlots.isEmpty();
-        PendingUnit pendingParent = null;
+        List<PendingUnit> pendingParents = new ArrayList<>();
         for (UnitReference parent : unit.getHeader().listParents(unit.strongParentDigests)) {
             if (!graph.isSatisfied(parent)) {
                 PendingUnit found = pendingUnits.findUnit(parent);
                 if (found == null) {
                     absentSlots.add(new Slot(parent.round(), parent.creator()));
                 } else if (isResolved) {
-                    pendingParent = found;
+                    pendingParents.add(found);
                 }
             }
         }
-        return new MissingParents(absentSlots, pendingParent, needsParentList);
+        return new MissingParents(absentSlots, pendingParents, needsParentList);
     }
 
     /** True if the slot has no pending unit, and is above its creator's admitted ones. */

@@ -50,7 +50,7 @@ public final class PendingUnit {
         return awaitedSlot;
     }
 
-    UnitHeader getHeader() {
+    public UnitHeader getHeader() {
         return unit.unit().getHeader();
     }
 

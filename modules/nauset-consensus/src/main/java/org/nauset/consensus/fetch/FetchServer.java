@@ -5,9 +5,11 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.nauset.consensus.context.CoreContext;
@@ -110,28 +112,23 @@ public final class FetchServer {
             return 0;
         }
         Collection<AdmittedUnit> ancestors = collectAncestors(anchor, request);
-        long sentBytes = 0;
-        Set<AlertCertificate> sentCertificates = new HashSet<>();
+        Reply reply = new Reply(peer, budgetBytes);
         for (AdmittedUnit unit : ancestors) {
             UnitReference reference = unit.getReference();
-            boolean isPendingAtPeer =
-                    request.holdings().get(reference.creator()).isPending(reference.round());
-            if (sentBytes < budgetBytes
-                    && !certificates.lacksCertificate(reference)
-                    && (!isPendingAtPeer || isRequestedParent(anchor, request, reference))
-                    && !pusher.consumePush(peer, reference)) {
-                AlertCertificate certificate = certificates.findCertificate(reference);
-                if (certificate != null && sentCertificates.add(certificate)) {
-                    ports.network().send(peer, certificate);
-                    sentBytes += certificate.encode().getLength();
-                }
-                ports.network().send(peer, new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit)));
-                sentBytes +=
-                        (unit.getPayloadBytes() + UNIT_COST_BYTES) * (graph.isCached(unit) ? 1 : LOG_READ_COST_FACTOR);
+            if (!request.holdings().get(reference.creator()).isPending(reference.round())
+                    || isRequestedParent(anchor, request, reference)) {
+                reply.sendUnit(unit);
             }
         }
+        // Holdings do not show which variant of a fork the peer has. These come last, because it may have them all.
+        List.copyOf(reply.sentUnits).stream()
+                .flatMap(unit -> unit.getHeader().listParents(unit.getStrongParentDigests()).stream())
+                .filter(parent -> graph.countUnits(parent.round(), parent.creator()) > 1)
+                .map(graph::findUnit)
+                .filter(Objects::nonNull)
+                .forEach(reply::sendUnit);
         ports.network().send(peer, new FetchReply(request.anchor(), anchor.getStrongParentDigests()));
-        return sentBytes + (ancestors.size() + 1) * UNIT_COST_BYTES;
+        return reply.sentBytes + (ancestors.size() + 1) * UNIT_COST_BYTES;
     }
 
     /** The requested parents and their ancestors above the requester's newest rounds, in ascending order of round. */
@@ -168,5 +165,36 @@ public final class FetchServer {
                 && anchor.getHeader()
                         .listParents(anchor.getStrongParentDigests())
                         .contains(reference);
+    }
+
+    /** The units sent for one request, each once and after its certificate. */
+    private final class Reply {
+        final Set<AdmittedUnit> sentUnits = new LinkedHashSet<>();
+        long sentBytes;
+        private final int peer;
+        private final long budgetBytes;
+        private final Set<AlertCertificate> sentCertificates = new HashSet<>();
+
+        Reply(int peer, long budgetBytes) {
+            this.peer = peer;
+            this.budgetBytes = budgetBytes;
+        }
+
+        void sendUnit(AdmittedUnit unit) {
+            UnitReference reference = unit.getReference();
+            if (sentBytes >= budgetBytes
+                    || certificates.lacksCertificate(reference)
+                    || pusher.consumePush(peer, reference)
+                    || !sentUnits.add(unit)) {
+                return;
+            }
+            AlertCertificate certificate = certificates.findCertificate(reference);
+            if (certificate != null && sentCertificates.add(certificate)) {
+                ports.network().send(peer, certificate);
+                sentBytes += certificate.encode().getLength();
+            }
+            ports.network().send(peer, new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit)));
+            sentBytes += (unit.getPayloadBytes() + UNIT_COST_BYTES) * (graph.isCached(unit) ? 1 : LOG_READ_COST_FACTOR);
+        }
     }
 }

@@ -21,8 +21,8 @@ final class QueueingDelay {
     /** A child that waited less than this shows jitter, not a queue. */
     private static final long MIN_WAIT_MILLIS = 10;
 
-    /** The part of a round above this duration is a stall. */
-    private static final long MAX_NORMAL_ROUND_MILLIS = 200;
+    /** Longer than the rounds that a fork causes. A shorter pause leaves few envelopes. */
+    private static final long MIN_STALL_MILLIS = 800;
 
     private static final long MAX_DELAY_MILLIS = 3000;
     private static final int SAMPLE_LIFETIME_ROUNDS = 8;
@@ -88,8 +88,8 @@ final class QueueingDelay {
         if (graph.getQuorumRound() > quorumRound) {
             quorumRound = graph.getQuorumRound();
             long nowMillis = context.getNowMillis();
-            long stallMillis = nowMillis - Math.max(quorumMillis, drainedMillis) - MAX_NORMAL_ROUND_MILLIS;
-            if (stallMillis > 0) {
+            long stallMillis = nowMillis - Math.max(quorumMillis, drainedMillis);
+            if (stallMillis >= MIN_STALL_MILLIS) {
                 drainedMillis = nowMillis + Math.min(MAX_DELAY_MILLIS, stallMillis);
             }
             quorumMillis = nowMillis;

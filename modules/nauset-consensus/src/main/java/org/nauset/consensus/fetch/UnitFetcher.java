@@ -49,7 +49,8 @@ public final class UnitFetcher {
     private static final int MAX_DEEP_REQUESTS = 2;
 
     /** @param slots those that the peer must supply */
-    private record OpenRequest(UnitReference anchor, List<Slot> slots, long sentMillis, boolean isDeep) {}
+    private record OpenRequest(
+            UnitReference anchor, List<Slot> slots, long sentMillis, boolean isDeep, boolean mayAwaitCertificate) {}
 
     private static final class Source {
         @Nullable
@@ -80,6 +81,7 @@ public final class UnitFetcher {
     private final Map<Slot, OpenRequest> claims = new HashMap<>();
     private long nextPollMillis;
     private long requestCount;
+    private int descentCount;
 
     public UnitFetcher(
             CoreContext context,
@@ -126,11 +128,12 @@ public final class UnitFetcher {
 
     public void handleReply(int peer, FetchReply reply, boolean hasNewParentList) {
         Source source = sources.get(peer);
-        source.hasProgress |= hasNewParentList;
+
         if (source.request != null && source.request.anchor().equals(reply.anchor())) {
             if (!source.hasProgress && source.request.slots().stream().anyMatch(resolver::isAbsent)) {
                 failedSources.recordFailure(peer);
             }
+            source.hasProgress |= hasNewParentList;
             closeRequest(source, source.request);
             nextPollMillis = ports.clock().getMonotonicMillis();
         }
@@ -175,6 +178,7 @@ public final class UnitFetcher {
             if (oldest != null
                     && source.request == null
                     && !source.isRetryDelayed(nowMillis, RETRY_DELAY_MILLIS)
+                    && (!failedSources.hasFailed(peer) || nowMillis >= oldest.getReceivedMillis() + CLAIM_MILLIS)
                     && nowMillis >= getFetchMillis(oldest, oldest.findAwaitedSlot())) {
                 peersByArrival.put((oldest.getReceivedMillis() - nowMillis) * sources.size() + peer, peer);
             }
@@ -186,7 +190,7 @@ public final class UnitFetcher {
     private void closeRequestIfLost(int peer, OpenRequest request, long nowMillis) {
         long deadlineMillis = request.sentMillis() + REPLY_TIMEOUT_MILLIS;
         if (nowMillis >= deadlineMillis + queueingDelay.getDelayMillis(request.sentMillis())
-                && !request.slots().isEmpty()) {
+                && !request.mayAwaitCertificate()) {
             failedSources.recordFailure(peer);
         }
         if (deliveries.getSettledMillis(peer) >= deadlineMillis) {
@@ -221,8 +225,10 @@ public final class UnitFetcher {
     private boolean requestAncestors(int peer, PendingUnit unit, long nowMillis) {
         PendingUnit anchor = unit;
         ParentResolver.MissingParents missing = resolver.findMissingParents(anchor);
-        while (missing.absentSlots().isEmpty() && missing.pendingParent() != null) {
-            anchor = missing.pendingParent();
+        while (missing.absentSlots().isEmpty() && !missing.pendingParents().isEmpty()) {
+            // After a fork each parent may lack another variant, so the peers are asked about different parents.
+            anchor = missing.pendingParents()
+                    .get(Math.floorMod(descentCount++, missing.pendingParents().size()));
             missing = resolver.findMissingParents(anchor);
         }
         List<Slot> slots = missing.absentSlots().stream()
@@ -239,14 +245,23 @@ public final class UnitFetcher {
         // Each peer may have linked another variant of a forker's unit, so a reply for that slot replaces no other.
         List<Slot> unforkedSlots =
                 slots.stream().filter(slot -> !isForker.test(slot.creator())).toList();
-        OpenRequest request = new OpenRequest(anchor.getReference(), unforkedSlots, nowMillis, isDeep);
-        if (isTrusted(peer) && !failedSources.takeParallelRequest()) {
+        OpenRequest request = new OpenRequest(
+                anchor.getReference(),
+                unforkedSlots,
+                nowMillis,
+                isDeep,
+                slots.isEmpty() || unforkedSlots.size() < slots.size());
+        if (!unforkedSlots.isEmpty() && isTrusted(peer) && (isDeep || !failedSources.takeParallelRequest())) {
             unforkedSlots.forEach(slot -> claims.put(slot, request));
         }
         source.request = request;
         source.hasProgress = false;
         BitSet missingCreators = new BitSet();
         slots.forEach(slot -> missingCreators.set(slot.creator()));
+        if (missing.needsParentList()) {
+            // The list will probably name another variant, which would cost a second round trip.
+            anchor.getHeader().strongParentCreators().stream().filter(isForker).forEach(missingCreators::set);
+        }
         requestCount++;
         ports.network().send(peer, new FetchRequest(anchor.getReference(), missingCreators, listHoldings(nowMillis)));
         return true;

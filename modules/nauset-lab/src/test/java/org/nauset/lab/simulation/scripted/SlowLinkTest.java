@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
@@ -24,10 +24,10 @@ class SlowLinkTest {
     private static final int INSTRUCTIONS_PER_SECOND = 100;
     private static final String PAYLOAD = "x".repeat(PAYLOAD_BYTES);
 
-    /** Validator 0 receives at most twice the payload rate, and pauses for 2 s. */
+    /** Validator 0 receives at most twice the payload rate, and pauses once. */
     @ParameterizedTest
-    @ValueSource(ints = {4, 13, 31})
-    void pauseOnASlowLinkCausesFewDuplicatesAndNoOutage(int validatorCount) {
+    @CsvSource({"4, 2000", "13, 2000", "31, 2000", "13, 700"})
+    void pauseOnASlowLinkCausesFewDuplicatesAndNoOutage(int validatorCount, int pauseMillis) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.validatorCount = validatorCount;
             script.maxPayloadBytes = PAYLOAD_BYTES;
@@ -49,7 +49,8 @@ class SlowLinkTest {
         int instructionCount = 12 * INSTRUCTIONS_PER_SECOND;
         List<Long> latenciesMillis = new ArrayList<>();
         for (int sequence = 0; sequence < instructionCount; sequence++) {
-            if (sequence == INSTRUCTIONS_PER_SECOND || sequence == 3 * INSTRUCTIONS_PER_SECOND) {
+            if (sequence == INSTRUCTIONS_PER_SECOND
+                    || sequence == (1000 + pauseMillis) * INSTRUCTIONS_PER_SECOND / 1000) {
                 cluster.getValidator(0).changePauseCount(sequence == INSTRUCTIONS_PER_SECOND ? 1 : -1);
             }
             // The lower of two indexes: units differ in size, so that children overtake their parents.

@@ -62,7 +62,10 @@ record CommandResult(int exitCode, String output, String errors) {
     /** A failure is a non-zero exit code and one line that names the cause. */
     CommandResult assertFailure(String... expectedTexts) {
         assertThat(exitCode).as(errors).isNotZero();
-        assertThat(errors).hasLineCount(1).contains(expectedTexts);
+        // On a slow machine, an audit also reports its progress.
+        assertThat(errors.replaceAll("(?m)^(Checked|Compared) up to .*\\n", ""))
+                .hasLineCount(1)
+                .contains(expectedTexts);
         return this;
     }
 

@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.jvm.AotCache;
 import org.nauset.cli.jvm.ValidatorJvm;
-import org.nauset.protocol.file.TextFiles;
+import org.nauset.protocol.file.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +90,7 @@ public final class AotCacheWriter {
                 throw new CommandException("the jars changed during the training run for file=" + cacheFile);
             }
             Files.setPosixFilePermissions(outputFile, PosixFilePermissions.fromString("rw-------"));
-            TextFiles.moveFile(outputFile, cacheFile);
+            DurableFiles.moveFile(outputFile, cacheFile);
         } finally {
             killProcessTree(process);
             deleteDirectory(workDirectory);

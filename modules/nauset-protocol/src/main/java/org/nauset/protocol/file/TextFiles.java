@@ -3,17 +3,14 @@ package org.nauset.protocol.file;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -48,7 +45,7 @@ public final class TextFiles {
         try {
             try {
                 Files.writeString(temporaryFile, text, StandardOpenOption.CREATE_NEW);
-                moveFile(temporaryFile, file);
+                DurableFiles.moveFile(temporaryFile, file);
             } finally {
                 Files.deleteIfExists(temporaryFile);
             }
@@ -66,23 +63,12 @@ public final class TextFiles {
         }
     }
 
-    /** After a power loss, {@code targetFile} has its previous content or all of {@code sourceFile}'s. */
-    public static void moveFile(Path sourceFile, Path targetFile) throws IOException {
-        syncPath(sourceFile);
-        Files.move(sourceFile, targetFile, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectoryEntry(targetFile);
-    }
-
     /** Durably creates {@code directory} and its missing ancestors. */
     public static void createDirectories(Path directory, FileAttribute<?>... attributes) {
-        if (!Files.isDirectory(directory)) {
-            createDirectories(getParent(directory), attributes);
-            try {
-                // Unlike createDirectory, this accepts a concurrent creation.
-                syncDirectoryEntry(Files.createDirectories(directory, attributes));
-            } catch (IOException e) {
-                throw new ConfigException(directory, e);
-            }
+        try {
+            DurableFiles.createDirectories(directory, attributes);
+        } catch (IOException e) {
+            throw new ConfigException(directory, e);
         }
     }
 
@@ -105,8 +91,8 @@ public final class TextFiles {
     public static void writeSecretText(Path file, String text) {
         createSecretFile(file, text);
         try {
-            syncPath(file);
-            syncDirectoryEntry(file);
+            DurableFiles.syncPath(file);
+            DurableFiles.syncDirectoryEntry(file);
         } catch (IOException e) {
             throw new ConfigException(file, e);
         }
@@ -124,19 +110,5 @@ public final class TextFiles {
         } catch (IOException e) {
             throw new ConfigException(file, e);
         }
-    }
-
-    private static void syncDirectoryEntry(Path path) throws IOException {
-        syncPath(getParent(path));
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
-    }
-
-    private static Path getParent(Path path) {
-        return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 }

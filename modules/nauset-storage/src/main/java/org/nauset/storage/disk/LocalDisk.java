@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.DurableFiles;
 
 /** A directory of the local file system. Only {@link #acquireLock} creates it, for its owner alone. */
 public final class LocalDisk implements Disk {
@@ -75,7 +76,7 @@ public final class LocalDisk implements Disk {
     public void syncDirectory(String subdirectory) throws IOException {
         Path path = directory.resolve(subdirectory);
         if (subdirectory.equals(ROOT) || !Files.notExists(path)) {
-            syncPath(path);
+            DurableFiles.syncPath(path);
         } else {
             syncDirectory(getSubdirectory(subdirectory));
         }
@@ -144,20 +145,9 @@ public final class LocalDisk implements Disk {
     }
 
     private static void createDirectoryDurably(Path path) throws IOException {
-        Path parent = path.getParent();
-        if (parent != null && !Files.isDirectory(path)) {
-            createDirectoryDurably(parent);
-            // The log holds every member's payloads.
-            Files.createDirectories(
-                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            syncPath(parent);
-        }
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        // The log holds every member's payloads.
+        DurableFiles.createDirectories(
+                path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
     private record LocalFile(FileChannel channel) implements DiskFile {

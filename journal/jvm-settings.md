@@ -54,3 +54,24 @@ new pages, and it makes the figure exact where the bound is inconclusive. Larger
 At a fault's onset the optimizing compiler uses about as much CPU time as any other thread, presumably after deoptimizations.
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` was expected to prevent that. In alternating runs of `scaled/mixed-lies.json`,
 p99 was 1,191, 1,058 and 910 ms without the options and 1,050, 1,061 and 1,002 ms with them. They were dropped.
+
+## The heap in a container
+
+**Problem.** `-Xms1600m -Xmx3g` ignored a container's memory limit, and a user's `-Xmx640m` was below the initial size, so the JVM
+did not start.
+
+Computing sizes in the launcher would have needed the control group's files and the user's options parsed twice, in shell and in Java.
+Instead no size is absolute: the JVM takes half of the memory, and `ErgoHeapSizeLimit` caps only a size that it chose itself. No option
+sets the initial heap as a fraction of the maximum, so the whole heap is committed, without being touched. `NewRatio=3` and an occupancy
+threshold of 16% give about the earlier young generation and threshold at 3 GiB. The young generation no longer grows under pressure.
+
+## The compiler's priority
+
+At a fault's onset about 50 methods are deoptimized at once, and their recompilation competes with consensus. The compiler threads now
+run at nice 19. A prototype run on hosts made 14 blocks a second instead of 11, but together with changes to consensus. By itself, with
+four validators and one withholding, the onset's worst second had a p99 of 503, 510 and 491 ms against 515, 511 and 533 ms, and the cold
+start was slower ([figures](startup.md#profiles-from-load-and-faults)). `-XX:ThreadPriorityPolicy=0` restores the normal priority.
+
+The JVM warns every user but root about the policy. `-Xlog:disable` does not affect that line; `-XX:-PrintWarnings` does. The policy
+also sets other threads' priorities, which as root would undo the training run's `nice`, so that run and the lab's own processes turn
+it off.

@@ -53,6 +53,18 @@ through 14 kinds of misbehaviour.
   `submit` needs a quorum to find its next sequence number, so it timed out. The peers needed no change, but every client does;
   the operator's guide says so.
 
+## A share of zero
+
+The last dealer knows the sum of the shares that it has received, and can deal itself the negative. Every check passed, but a genesis file
+may not contain the point at infinity, so every `install` failed and nobody was named. Two equal shares fail the same way.
+
+| Option | Verdict |
+|---|---|
+| Permit such keys in the genesis file | Every verifier would need a special case, and 0.1.0 rejects duplicates |
+| Exclude the dealer that did it | It cannot be identified: a colluder can choose another faulty member's share |
+| Exclude the share's holder | It may not have dealt, and the dealer can prepare another zero for that exclusion |
+| **Exclude the first dealing without which all sums are valid, holders first** | The 2f faulty shares spoil at most 2f sets of dealings, and there are more than q to try. An honest dealer's exclusion is harmless, because q still qualify |
+
 ## Weaknesses
 
 - A cheater can force another `verify` pass with each late file, until the members enforce their deadline.

@@ -66,3 +66,40 @@ needed no change.
 Opening reads one table per segment. With 12,000 synthetic tables of 150 blocks, a day of the standard load, it took 3.1, 2.6 and 3.5 s.
 Adding runs of consecutive blocks to the catalog at once made that 1.8, 1.4 and 1.6 s, and 3.2 s with an empty page cache. It is still linear
 in the log's size; a stored catalog would remove that, and was not built.
+
+## Profiles from load and faults
+
+**Problem.** A cold cluster refused work for 10 to 25 s at high load. The training run had four validators, equal gateways, one payload
+size and bursts with pauses, and its gateways avoided the stopped validator. So the profiles lacked failover, fetching and recovery.
+
+The run now has seven validators, continuous Zipf traffic, batches, a burst, a live reader, a restart and a lost disk. Two validators
+have no link to each other, which exercises the code for withheld units without fault injection in the release. Forks are not trained.
+
+**Method.** Four cold validators on 16 vCPUs of an otherwise idle machine, `atlantic`, 400 gateways, 10,000/s for 20 s with no warm-up,
+one validator withholding from 14 s on. Three alternating runs; the two compiler priorities ran side by side. Nothing was refused.
+
+| Training | Compiler's nice value | p99, ms | p99 of the first second, ms | Cores per validator |
+|---|---|---|---|---|
+| Before | 0 | 632, 522, 543 | 796, 647, 728 | 1.31, 1.20, 1.14 |
+| Before | 19 | 635, 724, 570 | 1,036, 910, 867 | 1.32, 1.24, 1.17 |
+| Now | 0 | 499, 462, 503 | 669, 614, 667 | 1.09, 1.12, 1.05 |
+| **Now** | **19** | 491, 634, 528 | 576, 835, 653 | 1.19, 1.21, 1.12 |
+
+The profiles take about a tenth off p99 and 6% off the CPU time. Half of a cold validator's 30 s of CPU time is still outside its thread
+pools, presumably in the compiler: JDK 25 caches profiles, not code. The training took 36 s and 147 s of CPU time on a busy machine.
+
+**Options that failed.** Seven cold validators and their load shared 8 vCPUs, at 14,000/s for 16 s. That was meant to be a tight fit,
+and was a sevenfold overload, so it shows only how each option behaves with no idle CPU.
+
+| Options, with the earlier training | Finalized per second |
+|---|---|
+| Compiler at nice 0 | 2,294, 2,226, 1,225 |
+| At nice 19 | 1,859, 2,517, 2,268 |
+| Nice 0, no profiles (`-XX:-AOTReplayTraining`) | 1,713, 1,283, 1,030 |
+| Nice 0, `-XX:+AOTCompileEagerly` | 2,465, 1,376, 1,356 |
+| The same with `-XX:+SkipTier2IfPossible` | 1,534, 1,743, 1,303 |
+| Nice 0, `Tier0ProfileDelayFactor` and `Tier2ProfileDelayFactor` of 1 | 1,630, 1,464, 1,299 |
+| The same with `-XX:+AOTCompileEagerly` | 1,825, 1,686, 1,622 |
+| Nice 19, `-XX:+AOTCompileEagerly` | **100, 134, 105** |
+
+Nice 19 alone was expected to starve the compiler and keep the cluster interpreted; it did not. With eager compilation it collapses.

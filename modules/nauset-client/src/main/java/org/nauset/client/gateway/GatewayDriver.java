@@ -316,7 +316,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         if (waitedMillis >= REVIEW_INTERVAL_MILLIS && nowMillis - reviewMillis >= REVIEW_INTERVAL_MILLIS) {
             reviewLateInstructions(waitedMillis, nowMillis);
         }
-        boolean isLimited = table.updateLimit(inFlightLimit, router.isCongested(nowMillis), nowMillis);
+        boolean isLimited = table.updateLimit(inFlightLimit, router, nowMillis);
         if (isLimited || waitedMillis > 0) {
             dueMillis = Math.min(dueMillis, nowMillis + REVIEW_INTERVAL_MILLIS);
         }

@@ -15,7 +15,10 @@ final class InFlightLimit {
     /** Until those periods have passed, the backlog may exceed its limit by this many full units. */
     private static final int BURST_UNIT_COUNT = 4;
 
+    /** A gap in the receipts that starts a recovery. */
     private static final long PAUSE_MILLIS = 600;
+    /** For this long after a stall of the whole cluster, no period counts. */
+    private static final long STALL_RECOVERY_MILLIS = 6000;
 
     private static final int MIN_LIMIT = 4;
     /** A longer outage would leave a backlog that delays the instructions after it. */
@@ -39,6 +42,7 @@ final class InFlightLimit {
     InFlightLimit(ProtocolParameters parameters, long nowMillis) {
         burstCount = BURST_UNIT_COUNT * parameters.maxUnitInstructions();
         recoveryEndMillis = nowMillis + OVERLOAD_PERIOD_COUNT * PERIOD_MILLIS;
+
         progressMillis = nowMillis;
         periodStartMillis = nowMillis;
     }
@@ -52,21 +56,22 @@ final class InFlightLimit {
                             + OVERLOAD_PERIOD_COUNT * PERIOD_MILLIS
                             + Math.min(nowMillis - progressMillis, OUTAGE_MILLIS));
         }
+
         progressMillis = nowMillis;
         hasReceiptInPeriod = true;
     }
 
     /** @param refusedCount the total of refused instructions */
-    int computeLimit(int inFlightCount, long refusedCount, boolean isCongested, long nowMillis) {
+    int computeLimit(int inFlightCount, long refusedCount, boolean isCongested, long stallEndMillis, long nowMillis) {
         boolean isConfirmed =
                 isCongested && nowMillis > recoveryEndMillis && nowMillis - progressMillis < PERIOD_MILLIS;
         int backlogLimit = MIN_LIMIT + (int) recentReceipts.getSum(nowMillis);
         long periodCount = (nowMillis - periodStartMillis) / PERIOD_MILLIS;
         if (periodCount > 0) {
             boolean hasRefused = isOverloaded() && refusedCount > periodStartRefusedCount;
-            if (lastInFlightCount == 0 || (inFlightCount < backlogLimit && !hasRefused)) {
+            if (lastInFlightCount == 0 || (!hasRefused && inFlightCount < Math.max(backlogLimit, periodStartCount))) {
                 overloadScore = (int) Math.max(0, overloadScore - periodCount);
-            } else if (hasReceiptInPeriod && (hasRefused || inFlightCount >= periodStartCount)) {
+            } else if (hasReceiptInPeriod && (hasRefused || nowMillis - stallEndMillis > STALL_RECOVERY_MILLIS)) {
                 overloadScore = Math.min(
                         2 * OVERLOAD_PERIOD_COUNT, overloadScore + (isConfirmed ? CONFIRMED_PERIOD_WEIGHT : 1));
             }

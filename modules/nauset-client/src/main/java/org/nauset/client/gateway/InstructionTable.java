@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.encoding.Bytes;
@@ -96,9 +97,15 @@ final class InstructionTable {
     }
 
     /** Returns whether the limit is below the configured one. */
-    synchronized boolean updateLimit(InFlightLimit inFlightLimit, boolean isCongested, long nowMillis) {
+    synchronized boolean updateLimit(InFlightLimit inFlightLimit, Router router, long nowMillis) {
         limit = Math.min(
-                maxLimit, inFlightLimit.computeLimit(instructions.size(), refusedCount, isCongested, nowMillis));
+                maxLimit,
+                inFlightLimit.computeLimit(
+                        instructions.size(),
+                        refusedCount,
+                        router.isCongested(nowMillis),
+                        router.getStallEndMillis(),
+                        nowMillis));
         return limit < maxLimit;
     }
 

@@ -1,5 +1,7 @@
 package org.nauset.client.model;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,7 +28,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Production gateways and modelled validators in simulated time. Consensus is abstract: all validators create a unit at
- * once, and it is certified five or six rounds later. A round lasts until a quorum has done its processor work, so
+ * once, and it is certified five to seven rounds later. A round lasts until a quorum has done its processor work, so
  * requests, handshakes and duplicates slow the cluster as they do on hosts.
  */
 final class ModelCluster {
@@ -40,8 +42,6 @@ final class ModelCluster {
     private static final double SHARED_SIGNATURE_COST = 0.02;
     private static final double CORE_COUNT = 3.4;
 
-    private record Block(long timestampMillis, List<ModelValidator.Copy> copies) {}
-
     final ModelScenario scenario;
     final Genesis genesis;
     final SplittableRandom random;
@@ -53,8 +53,8 @@ final class ModelCluster {
             .limit(ModelScenario.END_MILLIS + DRAIN_MILLIS)
             .collect(Collectors.toCollection(ArrayList::new));
 
-    private final Map<Integer, Block> blocks = new HashMap<>();
-    private List<ModelValidator.Copy> lateCopies = new ArrayList<>();
+    private final ListMultimap<Integer, ModelValidator.Copy> copiesByHeight = ArrayListMultimap.create();
+    private final Map<Integer, Long> timestampsByHeight = new HashMap<>();
     private int nowMillis;
     private int round;
     private long roundStartMillis;
@@ -122,7 +122,7 @@ final class ModelCluster {
                                 validator -> -network.bestConnectedSites.indexOf(network.getSite(validator.index))))
                         .limit(faultBound)
                         .forEach(validator -> validator.setBehavior(incident));
-            case MIXED ->
+            case MIXED, MIXED_AFTER_STALL ->
                 validators
                         .subList(0, faultBound)
                         .forEach(validator -> validator.setBehavior(
@@ -135,6 +135,9 @@ final class ModelCluster {
                 validators
                         .subList(0, behaviors.contains(incident) ? faultBound : 0)
                         .forEach(validator -> validator.setBehavior(incident));
+        }
+        if (incident == Incident.MIXED_AFTER_STALL) {
+            validators.forEach(validator -> validator.votingMillis = nowMillis + 3000L);
         }
         load.startIncident();
     }
@@ -161,13 +164,13 @@ final class ModelCluster {
         round++;
         roundStartMillis = nowMillis;
         certifyBlock(round - CERTIFICATION_ROUNDS);
-        Block block = new Block(nowMillis, lateCopies);
-        blocks.put(round, block);
-        lateCopies = new ArrayList<>();
+        timestampsByHeight.put(round, genesis.timestampMillis() + nowMillis);
         double roundWork = ROUND_COST_PER_VALIDATOR * validators.size();
         for (ModelValidator validator : voters) {
             ModelValidator.Unit unit = validator.createUnit();
-            (validator.index % 3 == 2 ? lateCopies : block.copies()).addAll(unit.copies());
+            int latenessRounds = (validator.index % 3 == 2 ? 1 : 0) + (random.nextInt(20) == 0 ? 1 : 0);
+            validator.orderedHeight = Math.max(validator.orderedHeight, round + latenessRounds);
+            copiesByHeight.putAll(validator.orderedHeight, unit.copies());
             roundWork += scenario.scale()
                     * (unit.copies().size() * INSTRUCTION_COST + unit.signatureCount() * SHARED_SIGNATURE_COST);
         }
@@ -183,8 +186,8 @@ final class ModelCluster {
     }
 
     private void certifyBlock(int height) {
-        Block block = blocks.remove(height);
-        if (block == null) {
+        List<ModelValidator.Copy> copies = copiesByHeight.removeAll(height);
+        if (copies.isEmpty()) {
             return;
         }
         Checkpoint checkpoint = new Checkpoint(
@@ -192,16 +195,16 @@ final class ModelCluster {
                         height,
                         Digest.ZERO,
                         0,
-                        block.copies().size(),
-                        (long) block.copies().size() * PAYLOAD_BYTES,
+                        copies.size(),
+                        (long) copies.size() * PAYLOAD_BYTES,
                         Digest.ZERO,
                         Digest.ZERO,
-                        genesis.timestampMillis() + block.timestampMillis(),
+                        timestampsByHeight.get(height),
                         Digest.ZERO,
                         0),
                 Bytes.EMPTY);
         Set<ModelGateway> gateways = new LinkedHashSet<>();
-        for (ModelValidator.Copy copy : block.copies()) {
+        for (ModelValidator.Copy copy : copies) {
             gateways.add(copy.getGateway());
             if (!copy.getGateway().applyEnvelope(copy.envelope(), checkpoint)) {
                 copy.connection().rejectEnvelope(copy.envelope(), ErrorCode.OUT_OF_ORDER);

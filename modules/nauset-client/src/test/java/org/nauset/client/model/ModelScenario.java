@@ -94,6 +94,8 @@ record ModelScenario(
         FORGED_COPY,
         /** All of those behaviors, while forks slow the rounds. */
         MIXED,
+        /** As MIXED, and the first round takes 3 s. */
+        MIXED_AFTER_STALL,
         /** Rounds take 215 ms, and no validator is faulty. */
         SLOW_ROUNDS,
         /** f + 1 validators freeze for PAUSE_MILLIS. */
@@ -138,7 +140,7 @@ record ModelScenario(
                 ? network.healthyRoundMillis
                 : switch (incident) {
                     case KILL, FREEZE -> network.crashRoundMillis;
-                    case MIXED ->
+                    case MIXED, MIXED_AFTER_STALL ->
                         nowMillis < ONSET_MILLIS + 2000 ? network.attackRoundMillis + 45 : network.attackRoundMillis;
                     case SLOW_ROUNDS -> 215;
                     default -> network.healthyRoundMillis;

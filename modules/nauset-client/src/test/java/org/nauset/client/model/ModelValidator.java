@@ -43,6 +43,9 @@ final class ModelValidator {
     final int index;
     final Set<ModelConnection> connections = new LinkedHashSet<>();
     long votingMillis;
+    /** The block that orders the newest unit. */
+    int orderedHeight;
+
     private final ModelCluster cluster;
     private final int unitBytes;
     private final List<MemberQueue> memberQueues;

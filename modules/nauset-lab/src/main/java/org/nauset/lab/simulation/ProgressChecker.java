@@ -100,7 +100,7 @@ final class ProgressChecker {
         long height = cluster.getLedger().getReportedHeight();
         heightMicros.putIfAbsent(height, nowMicros);
         Map.Entry<Long, Long> start = heightMicros.floorEntry(height - MAX_OUTCOME_ROUNDS);
-        String waiting = start == null
+        String waiting = start == null || nowMicros - heightMicros.firstEntry().getValue() < MAX_OUTCOME_MICROS
                 ? null
                 : workload.findWaitingGateway(Math.min(start.getValue(), nowMicros - MAX_OUTCOME_MICROS));
         if (waiting != null) {

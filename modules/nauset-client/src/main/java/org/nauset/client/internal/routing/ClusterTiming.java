@@ -22,8 +22,10 @@ final class ClusterTiming {
     /** The time constant of the moving averages. */
     private static final double SMOOTHING_MILLIS = 1000;
 
-    /** Flooders and the standard load together fill less of each block than this. */
-    private static final double SATURATED_FULLNESS = 0.75;
+    /** Between these, the bound doubles, because honest validators begin to queue. Flooders alone fill less. */
+    private static final double LOADED_FULLNESS = 0.4;
+
+    private static final double SATURATED_FULLNESS = 0.7;
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -50,10 +52,8 @@ final class ClusterTiming {
     long getTimeoutMillis() {
         double boundMillis =
                 Math.max(MIN_BOUND_MILLIS, Math.min(MAX_BOUND_MILLIS, MAX_TIMEOUT_BLOCKS * blockIntervalMillis));
-        if (fullness > SATURATED_FULLNESS) {
-            // Envelopes wait in the queues of honest validators too.
-            boundMillis *= 2;
-        }
+        boundMillis *=
+                1 + Math.max(0, Math.min(1, (fullness - LOADED_FULLNESS) / (SATURATED_FULLNESS - LOADED_FULLNESS)));
         return (long) Math.max(MIN_TIMEOUT_MILLIS, Math.min(boundMillis, 1.5 * latencyMillis + 100));
     }
 
@@ -64,6 +64,10 @@ final class ClusterTiming {
     /** The part of their capacity that recent blocks use. Liars can fill only a third. */
     double getFullness() {
         return Math.min(1, fullness);
+    }
+
+    boolean isLoaded() {
+        return fullness > LOADED_FULLNESS;
     }
 
     /** When the last new receipt arrived. */

@@ -11,6 +11,9 @@ import org.nauset.protocol.grpc.SubmitResponse;
 
 /** A gateway's connection to one validator. It reports only receipts that are verified and belong to the gateway. */
 public interface GatewayConnection {
+    /** Includes the handshake. Abandoning one that waits in a validator's queue would only add another. */
+    long STATUS_TIMEOUT_MILLIS = 15_000;
+
     /** Never called after {@link #close}. */
     interface Listener {
         /** The TLS handshake has finished. */

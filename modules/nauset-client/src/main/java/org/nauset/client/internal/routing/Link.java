@@ -123,6 +123,16 @@ final class Link {
         return lastSendMillis;
     }
 
+    /** A frozen validator never answers, so a link gets no new run until it has. */
+    boolean isAwaitingStatus() {
+        return isAwaitingStatus;
+    }
+
+    /** False if the validator has passed over a copy that is still in flight. */
+    boolean includesInOrder() {
+        return copies.isEmpty() || copies.element().sentMillis >= includedSentMillis;
+    }
+
     void requestStatus(long nowMillis) {
         if (!isAwaitingStatus) {
             isAwaitingStatus = true;
@@ -139,8 +149,12 @@ final class Link {
     /** A busy host only ever adds delay, so a sample raises the round trip by at most a quarter. */
     void recordStatus(long nowMillis) {
         isAwaitingStatus = false;
-        roundTripMillis =
-                Math.min(nowMillis - statusRequestMillis, Math.min(MAX_ROUND_TRIP_MILLIS, roundTripMillis * 5 / 4 + 1));
+        long elapsedMillis = nowMillis - statusRequestMillis;
+        roundTripMillis = Math.min(elapsedMillis, Math.min(MAX_ROUND_TRIP_MILLIS, roundTripMillis * 5 / 4 + 1));
+        if (elapsedMillis > GatewayConnection.STATUS_TIMEOUT_MILLIS / 2) {
+            // The call has probably ended without an answer.
+            requestStatus(nowMillis);
+        }
     }
 
     /** Adds the envelope to the request that {@link #flushRequest} sends. */

@@ -36,6 +36,7 @@ final class LinkPool {
     private static final long MAX_REPLACEMENT_MILLIS = 16_000;
     private static final long MIN_PENALTY_MILLIS = 12_000;
     private static final long MAX_PENALTY_MILLIS = 300_000;
+    private static final long MIN_POLL_INTERVAL_MILLIS = 5000;
     private static final long SURPLUS_IDLE_MILLIS = 30_000;
 
     /** How urgently the gateway needs another link. */
@@ -70,6 +71,7 @@ final class LinkPool {
     private int homeFailureCount;
     private int replacementCount;
     private int measurementIndex;
+    private long nextPollMillis = ClusterTiming.DISTANT_PAST;
     private long nextConnectMillis = ClusterTiming.DISTANT_PAST;
     private long nextReplacementMillis = ClusterTiming.DISTANT_PAST;
     /** Long.MAX_VALUE while there is a link to home. */
@@ -109,10 +111,25 @@ final class LinkPool {
         return null;
     }
 
+    /** Whether a link that is not suspect may soon answer its status call. */
+    boolean expectsAnswer(long timeoutMillis, long nowMillis) {
+        boolean isPolling = nowMillis - (nextPollMillis - MIN_POLL_INTERVAL_MILLIS) < timeoutMillis / 2;
+        return countConnecting(timeoutMillis, nowMillis) > 0
+                || (isPolling && findNearest(link -> link.isReady() && link.isAwaitingStatus()) != null);
+    }
+
     /** The handshakes that are younger than timeoutMillis. */
-    int countConnecting(long timeoutMillis, long nowMillis) {
+    private int countConnecting(long timeoutMillis, long nowMillis) {
         return countLinks(
                 link -> link.getState() == Link.State.CONNECTING && nowMillis - link.getStateMillis() < timeoutMillis);
+    }
+
+    /** Validators often fail together. Asking all of them at once saves finding that out by one timeout each. */
+    void requestStatuses(long nowMillis) {
+        if (nowMillis >= nextPollMillis) {
+            nextPollMillis = nowMillis + MIN_POLL_INTERVAL_MILLIS;
+            links.forEach(link -> link.requestStatus(nowMillis));
+        }
     }
 
     void recordStatus(Link link, long nowMillis) {
@@ -167,12 +184,16 @@ final class LinkPool {
         closeLink(link, nowMillis);
     }
 
-    /** Returns when to call it again. */
-    long maintainLinks(Demand demand, long envelopesPerSecond, long timeoutMillis, long nowMillis) {
+    /**
+     * Returns when to call it again.
+     *
+     * @param openUnitCount how many units the open envelopes would fill
+     */
+    long maintainLinks(Demand demand, long envelopesPerSecond, long openUnitCount, long timeoutMillis, long nowMillis) {
         // Any 2f + 1 validators include f + 1 honest ones.
         long targetCount = Math.min(
                 2L * ports.getGenesis().getFaultBound() + 1,
-                BASE_LINK_COUNT + envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK);
+                BASE_LINK_COUNT + Math.max(openUnitCount, envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK));
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
@@ -199,9 +220,7 @@ final class LinkPool {
     }
 
     private void meetDemand(Demand demand, long targetCount, long timeoutMillis, long nowMillis) {
-        int missingCount = demand == Demand.CAPACITY
-                ? MAX_CONNECTING_COUNT
-                : 2 - countLinks(link -> link.isReady() && !link.window.isRefusing());
+        int missingCount = demand == Demand.CAPACITY ? MAX_CONNECTING_COUNT : 2 - countLinks(LinkPool::isUsable);
         int connectingCount = countConnecting(timeoutMillis, nowMillis);
         missingCount = demand == Demand.FIRST_LINK && connectingCount > 0 ? 0 : missingCount - connectingCount;
         if (missingCount > 0 && links.size() < targetCount) {
@@ -214,8 +233,11 @@ final class LinkPool {
             if (links.size() > targetCount) {
                 links.stream()
                         .filter(link -> link.validatorIndex != homeIndex && link.getState() != Link.State.CONNECTING)
-                        .min(Comparator.comparing(Link::isReady).thenComparingLong(Link::getStateMillis))
-                        .ifPresent(link -> closeLink(link, nowMillis));
+                        .min(Comparator.comparing(LinkPool::isUsable).thenComparingLong(Link::getStateMillis))
+                        .ifPresent(link -> {
+                            addPenalty(link, nowMillis);
+                            closeLink(link, nowMillis);
+                        });
             }
         }
     }
@@ -276,6 +298,10 @@ final class LinkPool {
         link.transitionTo(Link.State.CLOSED, nowMillis);
         link.connection.close();
         closeHandler.accept(link);
+    }
+
+    private static boolean isUsable(Link link) {
+        return link.isReady() && !link.isAwaitingStatus() && !link.window.isRefusing();
     }
 
     private int countLinks(Predicate<Link> filter) {

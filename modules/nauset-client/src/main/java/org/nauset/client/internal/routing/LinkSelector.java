@@ -19,8 +19,8 @@ final class LinkSelector {
 
     private static final int CANDIDATE_COUNT = 3;
     private static final long TRIAL_INTERVAL_MILLIS = 4000;
-    /** A smaller gain in round trip does not justify the risk of an unknown validator. */
-    private static final long MIN_TRIAL_GAIN_MILLIS = 20;
+    /** A smaller gain in round trip does not justify a change of the primary. */
+    private static final long MIN_GAIN_MILLIS = 10;
 
     private final LinkPool pool;
     private final ClusterTiming timing;
@@ -65,7 +65,7 @@ final class LinkSelector {
 
     /** Makes link the primary unless the present one is at least as near. */
     void offerPrimary(Link link) {
-        if (primary == null || link.getRank() < primary.getRank()) {
+        if (primary == null || isNearer(link, primary)) {
             primary = link;
             candidates.clear();
             isNextCandidateDistant = false;
@@ -88,18 +88,21 @@ final class LinkSelector {
         isDraining = isOrdered;
     }
 
-    /** The validator has answered and claims to be current. */
-    void recordStatus(Link link) {
-        isTrialReady = isTrialReady || link.equals(trialLink);
+    void recordStatus(Link link, boolean isCurrent, long nowMillis) {
+        if (link.equals(trialLink)) {
+            isTrialReady = isCurrent;
+            // Whatever keeps this trial from succeeding, the next one is for another link.
+            pool.addPenalty(link, nowMillis);
+        }
     }
 
     /**
      * Returns null if the next envelope has to wait.
      *
-     * @param isStalled true if envelopes have waited for a timeout without any receipt
+     * @param usesSuspects true after a timeout without any receipt, unless another link is about to become usable
      */
     @Nullable
-    Link selectLink(RoutedEnvelope envelope, boolean isStalled, long nowMillis) {
+    Link selectLink(RoutedEnvelope envelope, boolean usesSuspects, long nowMillis) {
         if (runLink != null && isOrdered && runLink.findOldestCopy() != null) {
             prepareTrial(nowMillis);
             return !isDraining && !isTrialReady && runLink.window.hasRoom(nowMillis) ? runLink : null;
@@ -109,6 +112,7 @@ final class LinkSelector {
                 && nowMillis < runEndMillis
                 && runLink.getState() == runLinkState
                 && runLink.window.hasRoom(nowMillis)
+                && isWithinRiskLimit(runLink, nowMillis)
                 && (primary != null || ++runLength < MAX_SEARCH_RUN_LENGTH)) {
             return runLink;
         }
@@ -123,12 +127,15 @@ final class LinkSelector {
         }
         prepareTrial(nowMillis);
         runEndMillis = nowMillis + RUN_MILLIS;
-        runLink = selectReadyLink(null, nowMillis);
-        if (runLink == null && isStalled && pool.countConnecting(timing.getTimeoutMillis(), nowMillis) == 0) {
+        runLink = selectReadyLink(envelope, null, nowMillis);
+        if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);
-        } else if (runLink == null && !isStalled && nowMillis - envelope.startMillis > timing.getTimeoutMillis()) {
+        } else if (runLink == null
+                && timing.hasRecentBlock(nowMillis)
+                && nowMillis - envelope.startMillis > timing.getTimeoutMillis()) {
             // Waiting for room has become as costly as the risk of a loss.
-            runLink = pool.findNearest(link -> link.isSuspect() && link.isIdle() && link.window.hasRoom(nowMillis));
+            runLink = pool.findNearest(link ->
+                    link.isSuspect() && link.isIdle() && !link.isAwaitingStatus() && link.window.hasRoom(nowMillis));
         }
         if (runLink != null) {
             runLinkState = runLink.getState();
@@ -138,19 +145,30 @@ final class LinkSelector {
 
     /** While searching, a link besides the one just selected, for the second copy of a probe. */
     @Nullable
-    Link selectSecondLink(long nowMillis) {
+    Link selectSecondLink(RoutedEnvelope envelope, long nowMillis) {
         if (secondLink == null || !secondLink.isReady() || !secondLink.window.hasRoom(nowMillis)) {
-            secondLink = primary == null ? selectReadyLink(runLink, nowMillis) : null;
+            secondLink = primary == null ? selectReadyLink(envelope, runLink, nowMillis) : null;
         }
         return secondLink;
     }
 
     /** The primary or the next candidate, or else the nearest link with room. */
-    private @Nullable Link selectReadyLink(@Nullable Link excluded, long nowMillis) {
-        Predicate<Link> isEligible = link ->
-                link.isReady() && !link.isOnTrial && !link.equals(excluded) && link.window.hasRoomForRun(nowMillis);
+    private @Nullable Link selectReadyLink(RoutedEnvelope envelope, @Nullable Link excluded, long nowMillis) {
+        Predicate<Link> isEligible = link -> link.isReady()
+                && !link.isOnTrial
+                && !link.equals(excluded)
+                && (link.equals(primary) || !link.isAwaitingStatus())
+                && isWithinRiskLimit(link, nowMillis)
+                && link.window.hasRoomForRun(nowMillis);
         if (primary != null) {
-            return isEligible.test(primary) ? primary : pool.findNearest(isEligible);
+            if (isEligible.test(primary)) {
+                return primary;
+            }
+            // An envelope that was lost once should not take another risk.
+            Link proven = envelope.copies.isEmpty()
+                    ? null
+                    : pool.findNearest(isEligible.and(link -> isProven(link, nowMillis)));
+            return proven != null ? proven : pool.findNearest(isEligible);
         }
         candidates.removeIf(link -> !link.isReady() || link.window.isRefusing());
         Link candidate = candidates.size() < CANDIDATE_COUNT ? drawCandidate(isEligible) : null;
@@ -181,7 +199,7 @@ final class LinkSelector {
     /** When every link is suspect the cluster has probably paused, so new envelopes stay near. Resent ones rotate. */
     private @Nullable Link selectSuspect(RoutedEnvelope envelope, long nowMillis) {
         return pool.getLinks().stream()
-                .filter(link -> link.isSuspect() && link.window.hasRoomForRun(nowMillis))
+                .filter(link -> link.isSuspect() && !link.isAwaitingStatus() && link.window.hasRoomForRun(nowMillis))
                 .min(
                         envelope.copies.isEmpty()
                                 ? Comparator.comparing(Link::getState)
@@ -195,19 +213,28 @@ final class LinkSelector {
             return;
         }
         nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
-        long primaryRank = primary.getRank();
-        Link unanswered = trialLink;
-        if (unanswered != null) {
-            pool.addPenalty(unanswered, nowMillis);
-        }
-        trialLink =
-                pool.findNearest(link -> link.getRank() + (link.isPreferred() ? 0 : MIN_TRIAL_GAIN_MILLIS) < primaryRank
-                        && link.getState() != Link.State.CONNECTING
-                        && link.isIdle()
-                        && !pool.hasPenalty(link, nowMillis));
+        Link present = primary;
+        trialLink = pool.findNearest(link -> isNearer(link, present)
+                && !link.isAwaitingStatus()
+                && link.isIdle()
+                && !pool.hasPenalty(link, nowMillis));
         if (trialLink != null) {
             trialLink.requestStatus(nowMillis);
         }
+    }
+
+    private boolean isProven(Link link, long nowMillis) {
+        return link.equals(primary)
+                || (nowMillis - link.progressMillis < 2 * timing.getTimeoutMillis() && link.includesInOrder());
+    }
+
+    /** A link that has not recently included an envelope gets only a few, so a busy gateway tries many links at once. */
+    private boolean isWithinRiskLimit(Link link, long nowMillis) {
+        return isOrdered || link.window.isNearlyEmpty() || isProven(link, nowMillis);
+    }
+
+    private static boolean isNearer(Link link, Link other) {
+        return link.getRank() + (link.isPreferred() ? 0 : MIN_GAIN_MILLIS) < other.getRank();
     }
 
     private void cancelTrial() {

@@ -15,7 +15,7 @@ final class LossDetector {
     /** Each final envelope adds this much to the budget, which bounds the duplicates in a slow cluster. */
     private static final double BUDGET_PER_ENVELOPE = 0.1;
 
-    /** While searching, a gateway with at most this many open envelopes resends over two links. */
+    /** While searching, a second resend goes over two links; with so few open envelopes, the first does too. */
     private static final int MAX_DOUBLED_ENVELOPE_COUNT = 64;
 
     private static final int MAX_DELAY_COUNT = 3;
@@ -174,6 +174,10 @@ final class LossDetector {
     private void markLate(Link link, long nowMillis) {
         if (link.isReady()) {
             link.transitionTo(Link.State.LATE, nowMillis);
+            link.window.reduceLimit(false, nowMillis);
+            if (!link.isOnTrial && nowMillis - link.progressMillis >= timing.getTimeoutMillis() / 4) {
+                pool.requestStatuses(nowMillis);
+            }
             selector.leaveLink(link);
             Link primary = selector.findPrimary();
             if (primary != null && !link.isOnTrial && !timing.hasRecentBlock(nowMillis)) {
@@ -197,7 +201,7 @@ final class LossDetector {
     /** A validator that is still including the gateway's earlier envelopes, in order, gets a second timeout. */
     private boolean isQueuedAtValidator(EnvelopeCopy copy, long nowMillis) {
         long timeoutMillis = timing.getTimeoutMillis();
-        return copy.link.includedSentMillis <= copy.sentMillis
+        return copy.link.includesInOrder()
                 && nowMillis - copy.link.progressMillis < timeoutMillis / 3
                 && nowMillis - copy.sentMillis < 2 * timeoutMillis;
     }
@@ -219,8 +223,8 @@ final class LossDetector {
         if (nowMillis < nextProbeMillis) {
             return;
         }
-        // The intervals are 1, 1, 2, 2 and then 4 timeouts.
-        nextProbeMillis = nowMillis + (timing.getTimeoutMillis() << Math.min(2, probeCount++ / 2));
+        // The intervals are one timeout for three probes, and then two.
+        nextProbeMillis = nowMillis + (timing.getTimeoutMillis() * (probeCount++ < 3 ? 1 : 2));
         for (int count = 0; isOrdered || count < PROBE_ENVELOPE_COUNT; count++) {
             EnvelopeCopy copy = lateLink.findOldestCopy();
             if (copy == null) {
@@ -239,6 +243,7 @@ final class LossDetector {
                 envelopes.replaceCopy(copy);
             }
         }
-        envelope.needsTwoCopies = !isOrdered && envelopes.getCount() <= MAX_DOUBLED_ENVELOPE_COUNT;
+        envelope.needsTwoCopies =
+                !isOrdered && (envelopes.getCount() <= MAX_DOUBLED_ENVELOPE_COUNT || envelope.copies.size() > 1);
     }
 }

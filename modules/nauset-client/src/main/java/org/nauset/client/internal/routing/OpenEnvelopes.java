@@ -19,6 +19,7 @@ final class OpenEnvelopes {
     /** Lowest sequence number first, which closes gaps. May hold finished envelopes. */
     private final Queue<RoutedEnvelope> queue = new PriorityQueue<>(Comparator.comparingLong(envelope -> envelope.key));
 
+    private long sizeBytes;
     private long resentCount;
 
     /** Ignores an envelope whose first sequence number already starts an open one, which makes it a repeat. */
@@ -26,6 +27,7 @@ final class OpenEnvelopes {
         RoutedEnvelope routed = new RoutedEnvelope(envelope, isResumed, nowMillis);
         if (envelopes.putIfAbsent(routed.key, routed) == null) {
             queue.add(routed);
+            sizeBytes += routed.getSizeBytes();
         }
     }
 
@@ -38,11 +40,16 @@ final class OpenEnvelopes {
         }
         envelopes.remove(routed.key);
         routed.isFinished = true;
+        sizeBytes -= routed.getSizeBytes();
         return routed;
     }
 
     int getCount() {
         return envelopes.size();
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
     }
 
     long getResentCount() {

@@ -48,6 +48,7 @@ public final class Router {
     private final GatewayPorts ports;
     private final Listener listener;
     private final boolean isOrdered;
+    private final long unitBytes;
     private final ClusterTiming timing;
     private final OpenEnvelopes envelopes = new OpenEnvelopes();
     private final SlidingCounter envelopesPerSecond = new SlidingCounter(4, 250);
@@ -66,7 +67,7 @@ public final class Router {
         this.ports = ports;
         this.listener = listener;
         this.isOrdered = isOrdered;
-        long unitBytes = ports.getGenesis().parameters().maxUnitBytes();
+        unitBytes = ports.getGenesis().parameters().maxUnitBytes();
         timing = new ClusterTiming(ports.getGenesis());
         sources = new ReceiptSources(timing, nextOrdinal);
         pool = new LinkPool(
@@ -106,17 +107,23 @@ public final class Router {
         }
         long waitedMillis = getWaitedMillis(nowMillis);
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
-        sendQueued(silenceMillis >= timing.getTimeoutMillis(), nowMillis);
+        sendQueued(false, nowMillis);
+        // More links into a saturated cluster would only take more places in its queues.
+        long openUnitCount = timing.isLoaded() ? 0 : envelopes.getSizeBytes() / unitBytes;
+        long dueMillis = pool.maintainLinks(
+                computeDemand(waitedMillis, silenceMillis),
+                envelopesPerSecond.getSum(nowMillis),
+                openUnitCount,
+                timing.getTimeoutMillis(),
+                nowMillis);
+        if (silenceMillis >= timing.getTimeoutMillis() && !pool.expectsAnswer(timing.getTimeoutMillis(), nowMillis)) {
+            sendQueued(true, nowMillis);
+        }
         sources.updateSources(selector.findPrimary(), nowMillis);
         Link firstSource = sources.isEmpty() ? pool.findNearest(Link::isReady) : null;
         if (firstSource != null) {
             sources.addSource(firstSource, nowMillis);
         }
-        long dueMillis = pool.maintainLinks(
-                computeDemand(waitedMillis, silenceMillis),
-                envelopesPerSecond.getSum(nowMillis),
-                timing.getTimeoutMillis(),
-                nowMillis);
         boolean hasQueued = envelopes.peekQueued() != null;
         for (Link link : pool.getLinks()) {
             link.flushRequest();
@@ -160,7 +167,12 @@ public final class Router {
     public boolean isCongested(long nowMillis) {
         return envelopes.peekQueued() != null
                 && nowMillis - backlogMillis < timing.getTimeoutMillis()
-                && timing.getFullness() > 0.5;
+                && timing.isLoaded();
+    }
+
+    /** When the first receipt after the last stall of the whole cluster arrived. */
+    public long getStallEndMillis() {
+        return timing.getStallEndMillis();
     }
 
     public RouterStatistics createStatistics() {
@@ -191,7 +203,7 @@ public final class Router {
 
     /** A link that streams receipts proves itself only by also delivering the receipt of what it included. */
     private void checkProof(Link link) {
-        if (link.proofOrdinal < 0 || !link.isReady()) {
+        if (link.proofOrdinal < 0 || !link.isReady() || !link.includesInOrder()) {
             return;
         }
         boolean isStreaming = sources.isStreaming(link);
@@ -199,22 +211,20 @@ public final class Router {
             return;
         }
         link.proofOrdinal = -1;
-        if (isStreaming
-                || selector.findPrimary() == null
-                || (link.isPreferred() && !pool.hasPenalty(link, ports.getMillis()))) {
+        if (isStreaming || selector.findPrimary() == null || !pool.hasPenalty(link, ports.getMillis())) {
             selector.offerPrimary(link);
         }
     }
 
-    private void sendQueued(boolean isStalled, long nowMillis) {
+    private void sendQueued(boolean usesSuspects, long nowMillis) {
         for (RoutedEnvelope envelope = envelopes.peekQueued(); envelope != null; envelope = envelopes.peekQueued()) {
-            Link link = selector.selectLink(envelope, isStalled, nowMillis);
+            Link link = selector.selectLink(envelope, usesSuspects, nowMillis);
             if (link == null) {
                 return;
             }
             envelopes.removeQueued();
             sendCopy(envelope, link, nowMillis);
-            Link secondLink = envelope.needsTwoCopies ? selector.selectSecondLink(nowMillis) : null;
+            Link secondLink = envelope.needsTwoCopies ? selector.selectSecondLink(envelope, nowMillis) : null;
             envelope.needsTwoCopies = false;
             if (secondLink != null) {
                 sendCopy(envelope, secondLink, nowMillis);
@@ -225,7 +235,8 @@ public final class Router {
     private void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
         envelopes.sendCopy(envelope, link, nowMillis);
         if (link.isOnTrial
-                || ((selector.findPrimary() == null || link.isSuspect()) && !timing.hasRecentBlock(nowMillis))) {
+                || ((selector.findPrimary() == null || getWaitedMillis(nowMillis) >= timing.getTimeoutMillis())
+                        && !timing.hasRecentBlock(nowMillis))) {
             sources.addSource(link, nowMillis);
         }
     }
@@ -276,9 +287,7 @@ public final class Router {
                 selector.offerPrimary(link);
             }
             hasHadReadyLink = true;
-            if (status != null) {
-                selector.recordStatus(link);
-            }
+            selector.recordStatus(link, status != null, nowMillis);
             listener.handleStatus(status);
             listener.handleEvent();
         }

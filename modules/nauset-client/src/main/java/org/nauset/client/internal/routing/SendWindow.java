@@ -11,12 +11,18 @@ final class SendWindow {
     /** After this time without a reduction, the limit doubles per latency instead of growing by a quarter. */
     private static final long QUIET_MILLIS = 1000;
 
+    /** The units of a small cluster are larger than what an untried path may carry within a timeout. */
+    private static final long MAX_INITIAL_BYTES = 1 << 20;
+
     private final long maxBytes;
-    /** An eighth of a unit, which hardly lengthens a queue. Below it, the limit doubles per latency. */
+    /** So little hardly lengthens a queue. Below it, the limit doubles per latency. */
     private final long smallBytes;
 
     private long limitBytes;
     private long inFlightBytes;
+    /** The refusals of one pause leave at least this limit, so that a brief shortage is not followed by a long ramp. */
+    private long refusalFloorBytes = 1;
+
     private long pauseEndMillis = ClusterTiming.DISTANT_PAST;
     private long reductionMillis = ClusterTiming.DISTANT_PAST;
     /** The pauses since the validator last included an envelope. */
@@ -24,8 +30,8 @@ final class SendWindow {
 
     SendWindow(long maxBytes) {
         this.maxBytes = maxBytes;
-        smallBytes = maxBytes / 32;
-        limitBytes = maxBytes;
+        limitBytes = Math.min(maxBytes, MAX_INITIAL_BYTES);
+        smallBytes = limitBytes / 32;
     }
 
     void addInFlight(int sizeBytes) {
@@ -39,6 +45,11 @@ final class SendWindow {
     /** Refilling each small space at once would cost a request, and a signature in a unit, per few envelopes. */
     boolean hasRoomForRun(long nowMillis) {
         return nowMillis >= pauseEndMillis && inFlightBytes <= getLimitBytes() * 7 / 8;
+    }
+
+    /** Whether the link holds less than an eighth of a full window, which is all that an unproven one gets. */
+    boolean isNearlyEmpty() {
+        return inFlightBytes < 4 * smallBytes;
     }
 
     boolean isRefusing() {
@@ -57,9 +68,13 @@ final class SendWindow {
         }
     }
 
-    /** The validator's queue holds more of the member's envelopes than its next units take. */
+    /** More is in flight than the validator or the path to it serves in time. */
     void reduceLimit(boolean wasRefused, long nowMillis) {
-        limitBytes = Math.min(limitBytes, Math.max(wasRefused ? 1 : smallBytes, inFlightBytes * 3 / 4));
+        limitBytes = Math.min(
+                limitBytes,
+                Math.max(
+                        wasRefused ? refusalFloorBytes : Math.max(4 * smallBytes, limitBytes / 2),
+                        inFlightBytes * 3 / 4));
         reductionMillis = nowMillis;
     }
 
@@ -68,6 +83,7 @@ final class SendWindow {
         if (nowMillis < pauseEndMillis) {
             return false;
         }
+        refusalFloorBytes = 1 + inFlightBytes / 4;
         pauseEndMillis = nowMillis
                 + Backoff.drawDelay(
                         Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);

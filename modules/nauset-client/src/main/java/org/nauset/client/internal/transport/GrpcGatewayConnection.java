@@ -34,8 +34,8 @@ import org.nauset.protocol.grpc.WatchReceiptsRequest;
 final class GrpcGatewayConnection implements GatewayConnection {
     /** From this many receipts, about 0.2 ms of hashing, a message is verified on a worker thread. */
     private static final int WORKER_RECEIPT_COUNT = 32;
-    /** Includes the handshake. Abandoning one that waits in a validator's queue would only add another. */
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(STATUS_TIMEOUT_MILLIS);
 
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 

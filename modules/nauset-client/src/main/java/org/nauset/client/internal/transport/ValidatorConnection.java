@@ -156,10 +156,7 @@ public final class ValidatorConnection implements AutoCloseable {
     private static ApiError readError(Status status, Metadata trailers) {
         Throwable cause = status.getCause();
         if (cause != null && Throwables.getRootCause(cause) instanceof CertificateException rejection) {
-            return ApiErrors.createError(
-                    ErrorCode.BAD_SIGNATURE,
-                    rejection.getMessage()
-                            + "; genesis_file belongs to another cluster, or the validator's address is wrong");
+            return ApiErrors.createError(ErrorCode.BAD_SIGNATURE, String.valueOf(rejection.getMessage()));
         }
         return ApiErrors.readError(status, trailers);
     }

@@ -7,6 +7,7 @@ import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.simulation.cluster.AdversarialParents;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
+import org.nauset.lab.simulation.cluster.SimulatedValidator;
 import org.nauset.lab.simulation.cluster.ValidatorOptions;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.Coverage;
@@ -69,6 +70,7 @@ final class SeededRun {
                 .scheduleAt(context.random().nextLong(configuration.faultPeriodMicros()), workload::submitBurst);
         context.scheduler().runFor(configuration.faultPeriodMicros());
         context.traceEvent(() -> "the faults have ended");
+        cluster.getValidators().forEach(SimulatedValidator::checkKeptBlocks);
         // In half of the runs the cluster recovers under load.
         context.scheduler().runFor(context.random().drawOneOf(0, 500_000));
         workload.stopArrivals();

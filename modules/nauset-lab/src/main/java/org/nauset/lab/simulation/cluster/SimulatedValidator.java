@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.LongRanges;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
@@ -114,6 +115,20 @@ public final class SimulatedValidator {
 
     public boolean isPaused() {
         return pauseCount > 0;
+    }
+
+    /** Checks the validator's own files, before its peers can replace what it has discarded. */
+    public void checkKeptBlocks() {
+        LongRanges durableHeights = disk.getKeptHeights().intersect(LongRanges.of(1, claimedSnapshotHeight));
+        if (durableHeights.isEmpty() || disk.isCorrupted()) {
+            return;
+        }
+        LongRanges lostHeights = durableHeights
+                .subtract(disk.getData().readIntactHeights())
+                .subtract(disk.getArchive().readIntactHeights());
+        if (!lostHeights.isEmpty()) {
+            throw new InvariantViolation("kept_blocks", "validator=" + index + " has discarded heights=" + lostHeights);
+        }
     }
 
     /** Call during an outage, with every change of the disk that loses synced data. */

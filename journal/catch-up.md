@@ -1,0 +1,55 @@
+# Catching up for less than following costs
+
+## Problems
+
+1. In a prototype run on 64 hosts at 180,000/s, one slow validator fell into catch-up and stayed there until the load ended.
+2. Behind a link of 1.5 times the payload rate, a validator that paused for 5 s never caught up.
+3. `Synchronizer` had no named state, and three of its rules could be removed without failing a test.
+
+The cause of the first was found by reading, not on hosts. From 24 blocks behind, a validator stopped deciding and downloaded every block.
+It still received, checked and logged every live unit, so each payload crossed its link and its disk twice: about 128 MB/s against a disk
+limit near 100. The store's backlog then paused the downloads. A block of 8 MB also took four requests and more than the 600 ms after
+which it was requested from a second peer. Whenever the lag did close, six backfill downloads opened it again.
+
+## Steps
+
+The test for the second problem has four real processes, 300 KB/s of payload, a link of 450 KB/s and a pause of 5 s, on a busy machine.
+
+| Step | Result |
+|---|---|
+| Download only up to the first height that held units decide; received bytes extend a request's timeout; late replies are used | In simulation, with an even load, current after 4 s and complete after 13 s. **On real processes it still failed:** 125 to 325 blocks behind for 100 s. |
+| Also request nothing above the q-th highest status while several sources' replies are slow | Current and complete at 20, 30 and 30 s in three runs, sampled every 10 s |
+
+The wrong guess was that the simulated load resembled the real one. The paused validator's gateway had moved to one peer, whose connection
+then needed 142 KB/s. With one download beside it, that connection's share was about 120 KB/s. Its units queued up, looked missed and were
+downloaded as blocks, which kept them queued. A status travels behind its sender's units, so the statuses show how far the units have
+arrived. A liar can send low statuses too, so the rule also needs evidence that the own link is slow.
+
+Each rule was then removed by itself from `CatchUpTest`, which now has that skew:
+
+| Removed | Effect |
+|---|---|
+| The limit at the q-th status | Not current after 40 s, for all four outage lengths |
+| The timeout's extension | Blocks are requested twice, for all four |
+| Deciding from held units | Blocks are downloaded whose units had arrived |
+| Keeping attestations for pending units | The signatures of the held rounds are checked locally |
+| Not deciding until the downloads reach their target | The signatures of the missed rounds are checked locally |
+| The second request for the next block; the pause at the store's backlog | Each fails its own test |
+| Not attesting to rounds below the catch-up height | None, because those units are now attested already. Deleted. |
+
+## Rejected, without being built
+
+| Option | Reason |
+|---|---|
+| A timeout that doubles, as in TCP | It learns by requesting again what is in flight |
+| One download with pauses whenever replies are slow | Packet loss also makes replies slow, and there parallel connections help |
+| Closing a delayed connection to drop its queue | The next download delays it again |
+| Storing a downloaded block as references to logged units | It saves the disk, but not the link or the CPU |
+
+## Still open
+
+- None of this has run on hosts at 180,000/s.
+- A validator that is not far behind requests the next block again after 3.6 s even if it is arriving, because the cluster may be waiting
+  for it and a liar could otherwise stretch one reply over a minute.
+- Five liars that are asked at the same time can fake a slow link while honest replies are small. If f validators also report low heights,
+  downloads wait for up to 30 s, or until the lag is 256 blocks.

@@ -1,26 +1,27 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.SlidingCounter;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
-/** Decides how many instructions a gateway may have in flight. Only the event loop uses it. */
+/**
+ * Decides how many instructions a gateway may have in flight. It is overloaded once its backlog has exceeded the last
+ * 3 s of receipts, without shrinking, for 4 s, or for 1 s if blocks and validators confirm the cause. Only the event loop uses it.
+ */
 final class InFlightLimit {
     private static final long PERIOD_MILLIS = 500;
     /** Under overload the gateway holds the receipts of this many periods, which makes that its latency. */
     private static final int BACKLOG_PERIOD_COUNT = 6;
-    /** A failover, or the recovery from a pause, starts to reduce the backlog within this many periods. */
-    private static final int OVERLOAD_PERIOD_COUNT = 8;
-    /** A period counts this many times if validators confirm the overload, and no pause explains the backlog. */
-    private static final int CONFIRMED_PERIOD_WEIGHT = 4;
-    /** Until those periods have passed, the backlog may exceed its limit by this many full units. */
+    /** A failover starts to reduce the backlog within this many periods. */
+    private static final int OVERLOAD_SCORE = 8;
+    /** At least two periods with receipts are needed, so the end of a gap in the receipts is never enough. */
+    private static final int MAX_SCORE_STEP = OVERLOAD_SCORE / 2;
+    /** Until a confirmed overload has lasted, the backlog may exceed its limit by this many full units. */
     private static final int BURST_UNIT_COUNT = 4;
-
-    /** A gap in the receipts that starts a recovery. */
-    private static final long PAUSE_MILLIS = 600;
-    /** For this long after a stall of the whole cluster, no period counts. */
+    /** For this long after a stall of the whole cluster, a backlog is expected. */
     private static final long STALL_RECOVERY_MILLIS = 6000;
-
-    private static final int MIN_LIMIT = 4;
+    /** So few instructions are no backlog, whatever the rate of receipts. */
+    private static final int SMALL_COUNT = 4;
     /** A longer outage would leave a backlog that delays the instructions after it. */
     private static final long OUTAGE_MILLIS = 10_000;
 
@@ -28,69 +29,57 @@ final class InFlightLimit {
     private final SlidingCounter recentReceipts = new SlidingCounter(BACKLOG_PERIOD_COUNT, PERIOD_MILLIS);
     /** When the last receipt arrived, or the gateway last had nothing in flight. */
     private long progressMillis;
-    /** Until then, the backlog may stem from a pause in the receipts. */
-    private long recoveryEndMillis;
 
     private long periodStartMillis;
     private int periodStartCount;
-    private int lastInFlightCount;
     private long periodStartRefusedCount;
-    private boolean hasReceiptInPeriod;
-    /** Rises in each period with receipts and an excessive backlog that does not shrink, and falls in each without. */
+    private boolean wasIdle = true;
+    /** Counts periods, up with an excessive backlog and down without. */
     private int overloadScore;
 
     InFlightLimit(ProtocolParameters parameters, long nowMillis) {
         burstCount = BURST_UNIT_COUNT * parameters.maxUnitInstructions();
-        recoveryEndMillis = nowMillis + OVERLOAD_PERIOD_COUNT * PERIOD_MILLIS;
-
         progressMillis = nowMillis;
         periodStartMillis = nowMillis;
     }
 
     void recordOutcome(long nowMillis) {
         recentReceipts.addCount(1, nowMillis);
-        if (nowMillis - progressMillis > PAUSE_MILLIS) {
-            recoveryEndMillis = Math.max(
-                    recoveryEndMillis,
-                    nowMillis
-                            + OVERLOAD_PERIOD_COUNT * PERIOD_MILLIS
-                            + Math.min(nowMillis - progressMillis, OUTAGE_MILLIS));
-        }
-
         progressMillis = nowMillis;
-        hasReceiptInPeriod = true;
     }
 
     /** @param refusedCount the total of refused instructions */
-    int computeLimit(int inFlightCount, long refusedCount, boolean isCongested, long stallEndMillis, long nowMillis) {
-        boolean isConfirmed =
-                isCongested && nowMillis > recoveryEndMillis && nowMillis - progressMillis < PERIOD_MILLIS;
-        int backlogLimit = MIN_LIMIT + (int) recentReceipts.getSum(nowMillis);
-        long periodCount = (nowMillis - periodStartMillis) / PERIOD_MILLIS;
-        if (periodCount > 0) {
-            boolean hasRefused = isOverloaded() && refusedCount > periodStartRefusedCount;
-            if (lastInFlightCount == 0 || (!hasRefused && inFlightCount < Math.max(backlogLimit, periodStartCount))) {
-                overloadScore = (int) Math.max(0, overloadScore - periodCount);
-            } else if (hasReceiptInPeriod && (hasRefused || nowMillis - stallEndMillis > STALL_RECOVERY_MILLIS)) {
-                overloadScore = Math.min(
-                        2 * OVERLOAD_PERIOD_COUNT, overloadScore + (isConfirmed ? CONFIRMED_PERIOD_WEIGHT : 1));
-            }
-            periodStartMillis = nowMillis;
-            periodStartCount = inFlightCount;
-            periodStartRefusedCount = refusedCount;
-            hasReceiptInPeriod = false;
-        }
-        if (lastInFlightCount == 0) {
+    int computeLimit(int inFlightCount, long refusedCount, Router router, long nowMillis) {
+        if (wasIdle) {
             progressMillis = nowMillis;
         }
-        lastInFlightCount = inFlightCount;
-        if (isOverloaded() || nowMillis - progressMillis > OUTAGE_MILLIS) {
-            return backlogLimit;
+        int receiptCount = (int) recentReceipts.getSum(nowMillis);
+        boolean isRecovering = nowMillis - router.getStallEndMillis() < STALL_RECOVERY_MILLIS;
+        boolean isConfirmed =
+                !isRecovering && nowMillis - progressMillis < PERIOD_MILLIS && router.isCongested(nowMillis);
+        // A period ends only with progress, so a pause of the cluster counts for nothing.
+        long periodCount = (progressMillis - periodStartMillis) / PERIOD_MILLIS;
+        if (periodCount > 0) {
+            boolean hasRefused = overloadScore >= OVERLOAD_SCORE && refusedCount > periodStartRefusedCount;
+            boolean isExcessive = !wasIdle
+                    && !isRecovering
+                    && inFlightCount > receiptCount + SMALL_COUNT
+                    && (inFlightCount >= periodStartCount || refusedCount > periodStartRefusedCount);
+            long step = hasRefused || isExcessive
+                    ? (isConfirmed ? MAX_SCORE_STEP : Math.min(periodCount, MAX_SCORE_STEP))
+                    : -periodCount;
+            overloadScore = (int) Math.max(0, Math.min(2 * OVERLOAD_SCORE, overloadScore + step));
+            periodStartMillis = progressMillis;
+            periodStartCount = inFlightCount;
+            periodStartRefusedCount = refusedCount;
         }
-        return isConfirmed ? backlogLimit + burstCount : Integer.MAX_VALUE;
-    }
-
-    private boolean isOverloaded() {
-        return overloadScore >= OVERLOAD_PERIOD_COUNT;
+        wasIdle = inFlightCount == 0;
+        if (nowMillis - progressMillis > OUTAGE_MILLIS) {
+            return SMALL_COUNT;
+        }
+        if (overloadScore >= OVERLOAD_SCORE) {
+            return receiptCount + 1;
+        }
+        return isConfirmed ? receiptCount + burstCount : Integer.MAX_VALUE;
     }
 }

@@ -98,14 +98,7 @@ final class InstructionTable {
 
     /** Returns whether the limit is below the configured one. */
     synchronized boolean updateLimit(InFlightLimit inFlightLimit, Router router, long nowMillis) {
-        limit = Math.min(
-                maxLimit,
-                inFlightLimit.computeLimit(
-                        instructions.size(),
-                        refusedCount,
-                        router.isCongested(nowMillis),
-                        router.getStallEndMillis(),
-                        nowMillis));
+        limit = Math.min(maxLimit, inFlightLimit.computeLimit(instructions.size(), refusedCount, router, nowMillis));
         return limit < maxLimit;
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
@@ -138,7 +139,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         return submitCallCount.get();
     }
 
-    NetworkAddress getAddress() {
+    public NetworkAddress getAddress() {
         return new NetworkAddress("127.0.0.1", server.getPort());
     }
 
@@ -174,6 +175,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void watchReceipts(WatchReceiptsRequest request, StreamObserver<ReceiptBatch> responses) {
+        if (rejectPruned(responses, leaf -> leaf.ordinal() == request.getFromOrdinal())) {
+            return;
+        }
         List<Receipt> receipts = findCaller().receipts;
         AtomicLong nextOrdinal = new AtomicLong(request.getFromOrdinal() + (behavior == Behavior.SKIP_FIRST ? 1 : 0));
         addStream(responses, () -> {
@@ -215,6 +219,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getReceipt(GetReceiptRequest request, StreamObserver<ReceiptBatch> responses) {
+        if (rejectPruned(
+                responses, leaf -> !leaf.kind().isRegistration() && leaf.sequence() == request.getSequence())) {
+            return;
+        }
         replyOnce(
                 responses,
                 () -> findCaller().receipts.stream()
@@ -325,6 +333,18 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 .addResults(
                         ApiMessages.createRejection(envelope, disposition, ApiErrors.createError(code, "test", 100)))
                 .build());
+    }
+
+    private boolean rejectPruned(StreamObserver<?> responses, Predicate<EntryLeaf> isRequested) {
+        synchronized (ledger) {
+            boolean isPruned = findCaller().receipts.stream()
+                    .map(Receipt::leaf)
+                    .anyMatch(isRequested.and(leaf -> leaf.position() < firstRetainedPosition));
+            if (isPruned) {
+                responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test")));
+            }
+            return isPruned;
+        }
     }
 
     private FakeLedger.ClientState findCaller() {

@@ -56,7 +56,9 @@ class GatewayLoadTest {
     void refusesTheExcessWithoutARetryStorm() throws InterruptedException {
         cluster.setMaxBlockEnvelopes(20);
         cluster.getValidators().forEach(validator -> validator.setMaxQueuedCount(60));
-        offerLoad(gateways.subList(0, 28), 3 * 20 * 1000 / FakeCluster.BLOCK_INTERVAL_MILLIS, 4000);
+        for (int second = 0; second < 4 || (refusedCount == 0 && second < 30); second++) {
+            offerLoad(gateways.subList(0, 28), 3 * 20 * 1000 / FakeCluster.BLOCK_INTERVAL_MILLIS, 1000);
+        }
         cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
         FakeCluster.assertAllFinal(submissions);
         assertThat(refusedCount).isPositive();

@@ -111,9 +111,9 @@ class GatewayTest {
         receipts.forEach(cluster.getContext().getVerifier()::verifyReceipt);
     }
 
-    /** The honest validator joins the race as a copy, not as the active link, in two runs of three. */
+    /** In one run of three, the only honest validator is not among the first links. */
     @RepeatedTest(3)
-    void resendsWhatTheWinnerOfARaceRefused() {
+    void resendsWhatTheOnlyHonestValidatorRefused() {
         cluster.getValidators().subList(0, 3).forEach(validator -> validator.setBehavior(Behavior.CENSOR));
         cluster.getValidator(3).setMaxQueuedCount(2);
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE);
@@ -277,9 +277,9 @@ class GatewayTest {
     }
 
     @Test
-    void resendsEnvelopesThatOnlyTheLoserOfARaceHolds() throws Exception {
+    void resendsPastSilentValidatorsThroughFullQueues() throws Exception {
         try (FakeCluster largeCluster = new FakeCluster(7, 1)) {
-            // The home validator and the first of the three racers are silent. The winner accepts one envelope.
+
             largeCluster.getValidators().forEach(validator -> validator.setMaxQueuedCount(1));
             largeCluster.getContext().listValidators(largeCluster.getGatewayCredentials(0)).stream()
                     .limit(2)

@@ -82,9 +82,10 @@ final class ClusterTiming {
 
     /** @param waitedMillis the age of the oldest open envelope */
     void recordBlock(BlockHeader header, long waitedMillis, long nowMillis) {
-        long blockCount = newestHeader == null ? 0 : header.height() - newestHeader.height();
-        if (waitedMillis > STALL_MILLIS
-                && nowMillis - receiptMillis > STALL_MILLIS + blockCount * blockIntervalMillis) {
+        double unexplainedMillis = newestHeader == null
+                ? (double) (waitedMillis - MAX_BOUND_MILLIS)
+                : nowMillis - receiptMillis - (header.height() - newestHeader.height()) * blockIntervalMillis;
+        if (waitedMillis > STALL_MILLIS && unexplainedMillis > STALL_MILLIS) {
             stallEndMillis = nowMillis;
         }
         fullness +=

@@ -1,4 +1,4 @@
-package org.nauset.client.internal.reader;
+package org.nauset.client.reader.internal;
 
 import io.grpc.ClientCall;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package org.nauset.client.internal.reader;
+package org.nauset.client.reader.internal;
 
 /** What one reader knows about one validator. Times are milliseconds since the reader's start. */
 final class ReaderLink {

@@ -1,4 +1,4 @@
-package org.nauset.client.internal.reader;
+package org.nauset.client.reader.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nauset.client.internal.reader.ReaderSimulation.Validator;
+import org.nauset.client.reader.internal.ReaderSimulation.Validator;
 
 class SourceSelectorTest {
     private static final int SEED_COUNT = Integer.getInteger("readerSeedCount", 3);

@@ -1,4 +1,4 @@
-package org.nauset.client.internal.reader;
+package org.nauset.client.reader.internal;
 
 import java.util.Map;
 import java.util.NavigableMap;

@@ -88,12 +88,7 @@ public final class LoadCommand implements Callable<Integer> {
         try (GatewayRecord gatewayRecord = stride == 0
                         ? null
                         : new GatewayRecord(options.getResultsDirectory(), name, cluster.genesis(), stride);
-                ClientContexts contexts = new ClientContexts(
-                        cluster.genesis(),
-                        addresses,
-                        threadCount,
-                        plan.getGatewayIndexes(),
-                        scenario.clientSettings().gatewaysPerContext())) {
+                ClientContexts contexts = new ClientContexts(cluster.genesis(), addresses, threadCount)) {
             LoadShard shard = new LoadShard(scenario, plan, cluster, contexts, gatewayRecord);
             ShardHistory history = shard.runLoad(
                     connectAndAwaitStart(shard),
@@ -108,7 +103,7 @@ public final class LoadCommand implements Callable<Integer> {
             }
             // The connections of this client keep every host running until the lookup has ended.
             try (ClusterClient client =
-                    new ClusterClient(contexts.getRootContext(), OrderReader.createCredentials(cluster))) {
+                    new ClusterClient(contexts.getGatewayContext(), OrderReader.createCredentials(cluster))) {
                 waitForFinalOrder(scenario, client).ifPresent(status -> {
                     int validatorIndex = status.getValidatorIndex();
                     try (OrderReader reader = new OrderReader(cluster, validatorIndex, addresses.get(validatorIndex))) {

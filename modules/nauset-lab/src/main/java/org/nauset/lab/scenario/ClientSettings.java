@@ -7,7 +7,7 @@ import org.nauset.client.ClientConfig;
 /**
  * The settings of every gateway.
  *
- * @param gatewaysPerContext how many gateways of a shard pool their knowledge about validators, as in one process
+ * @param gatewaysPerContext has no effect, because the client library keeps gateways independent within one context
  */
 public record ClientSettings(int maxInFlightInstructions, int gatewaysPerContext) {
     public ClientSettings {

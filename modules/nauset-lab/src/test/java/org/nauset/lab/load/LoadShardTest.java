@@ -103,8 +103,7 @@ class LoadShardTest {
         Path resultsDirectory = directory.resolve("results");
         LoadPlan plan = new LoadPlan(scenario, null, 0, 1);
         long receiptCount;
-        try (ClientContexts contexts =
-                new ClientContexts(cluster.genesis(), List.of(), 2, plan.getGatewayIndexes(), 1)) {
+        try (ClientContexts contexts = new ClientContexts(cluster.genesis(), List.of(), 2)) {
             LoadShard shard = new LoadShard(scenario, plan, cluster, contexts, null);
             assertThat(shard.connectGateways(Instant.now().plus(TIMEOUT))).isZero();
             waitUntil(() -> validators.stream()

@@ -25,6 +25,7 @@ final class UnitClock {
     private final long[] ancestorMillis;
 
     private int holdingUnitCount;
+    private boolean wasStale;
 
     UnitClock(CoreContext context, UnitGraph graph) {
         this.context = context;
@@ -59,11 +60,13 @@ final class UnitClock {
 
     /** Returns true if the next unit must leave its envelopes queued, because its block could be dated before them. */
     boolean decideHolding(long clockMillis) {
-        if (OrderingHistory.selectMajorityMillis(ancestorMillis) >= clockMillis - TOLERANCE_MILLIS) {
-            holdingUnitCount = 0;
-            return false;
-        }
-        if (holdingUnitCount == MAX_HOLDING_UNIT_COUNT) {
+        boolean isStale = OrderingHistory.selectMajorityMillis(ancestorMillis) < clockMillis - TOLERANCE_MILLIS;
+        // One further empty unit lets the units before a stall be decided ahead of its backlog, which a slow link
+        // delays.
+        boolean needsHolding = isStale || wasStale;
+        wasStale = isStale;
+        if (!needsHolding || holdingUnitCount == MAX_HOLDING_UNIT_COUNT) {
+            holdingUnitCount = isStale ? holdingUnitCount : 0;
             return false;
         }
         holdingUnitCount += context.ports().envelopes().isEmpty() ? 0 : 1;

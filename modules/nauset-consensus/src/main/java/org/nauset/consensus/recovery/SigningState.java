@@ -110,7 +110,7 @@ public final class SigningState {
     }
 
     boolean isRecovering() {
-        return getMode() == Mode.RECOVERING || getMode() == Mode.MARKED;
+        return getEffectiveMode(content) == Mode.RECOVERING;
     }
 
     /** True if there is a record, and it does not cover an own unit of round. */
@@ -135,9 +135,18 @@ public final class SigningState {
         setContent(new Content(Mode.FENCED, round, null));
     }
 
+    private static Mode getEffectiveMode(Content content) {
+        return content.mode() == Mode.MARKED ? Mode.RECOVERING : content.mode();
+    }
+
     private void setContent(Content newContent) {
-        if (newContent.mode() != content.mode()) {
-            LOGGER.info("signing state {} -> {} at round={}", content.mode(), newContent.mode(), newContent.round());
+        Mode previousMode = getEffectiveMode(content);
+        if (getEffectiveMode(newContent) != previousMode) {
+            LOGGER.info(
+                    "signing state {} -> {} at round={}",
+                    previousMode,
+                    getEffectiveMode(newContent),
+                    newContent.round());
         }
         content = newContent;
         content.saveRecord(store);

@@ -85,6 +85,29 @@ class UnitPayloadBuilderTest {
         }
     }
 
+    @Test
+    void clockFramePrecedesTheEnvelopesAndAddsNone() {
+        UnitPayloadBuilder builder = fillUnit(signChain(1, 2, 300));
+
+        Bytes payload = builder.encodePayloadWithClock(1234);
+
+        assertThat(payload.slice(0, 12))
+                .isEqualTo(new ByteWriter().writeInt(8).writeLong(1234).toBytes());
+        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS)))
+                .isEqualTo(builder.encodePayload());
+    }
+
+    @Test
+    void fullUnitOmitsTheClockFrame() {
+        List<Envelope> envelopes = new ArrayList<>();
+        while (envelopes.size() < PARAMETERS.maxUnitEnvelopes()) {
+            envelopes.addAll(signChain(envelopes.size(), 1, 0));
+        }
+        UnitPayloadBuilder builder = fillUnit(envelopes);
+
+        assertThat(builder.encodePayloadWithClock(1234)).isEqualTo(builder.encodePayload());
+    }
+
     private static UnitPayloadBuilder fillUnit(List<Envelope> envelopes) {
         UnitPayloadBuilder builder = new UnitPayloadBuilder(PARAMETERS);
         envelopes.forEach(envelope -> assertThat(builder.addEnvelope(envelope)).isTrue());

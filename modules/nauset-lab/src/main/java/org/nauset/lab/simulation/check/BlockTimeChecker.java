@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.check;
 
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -29,8 +30,10 @@ public final class BlockTimeChecker {
     private final long[] newestRounds;
     /** By creator, the highest round that it signed while its clock was ahead. */
     private final long[] aheadRounds;
-    /** By creator, its units since the last one whose strong parents had a recent majority. */
+    /** By creator, its units since the last two in a row whose strong parents had a recent majority. */
     private final int[] staleUnitCounts;
+
+    private final BitSet freshCreators = new BitSet();
 
     private boolean hasLostCorrectMajority;
 
@@ -68,7 +71,8 @@ public final class BlockTimeChecker {
                 UnitPayload.hasSpaceForClock(envelopeCount, unit.payload().getLength(), genesis.parameters());
         boolean isFresh =
                 isClockKnown && hasMajority(header, parent -> parentMillis[parent] >= clockMillis - TOLERANCE_MILLIS);
-        staleUnitCounts[creator] = isFresh ? 0 : staleUnitCounts[creator] + 1;
+        staleUnitCounts[creator] = isFresh && freshCreators.get(creator) ? 0 : staleUnitCounts[creator] + 1;
+        freshCreators.set(creator, isFresh);
         if (staleUnitCounts[creator] <= MAX_HOLDING_UNIT_COUNT && envelopeCount > 0) {
             earliestBlockMillis.put(unit.getReference(), clockMillis - TOLERANCE_MILLIS);
         }

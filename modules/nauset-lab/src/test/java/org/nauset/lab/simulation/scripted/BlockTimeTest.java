@@ -62,6 +62,21 @@ class BlockTimeTest {
                 .hasSize(1);
     }
 
+    @Test
+    void instructionIsOrderedWhileItsValidatorsClockAlternates() {
+        cluster.waitForHeight(10);
+        cluster.getValidator(0).setWallOffsetMillis(YEAR_MILLIS);
+        submitInstruction();
+
+        for (int unitIndex = 0; unitIndex < 10; unitIndex++) {
+            long round = cluster.getStatus(0).lastSignedRound();
+            cluster.waitUntil("the next unit", () -> cluster.getStatus(0).lastSignedRound() > round);
+            cluster.getValidator(0).setWallOffsetMillis(unitIndex % 2 == 0 ? 0 : YEAR_MILLIS);
+        }
+
+        assertThat(cluster.getStatus(0).nextPosition()).isOne();
+    }
+
     /** Returns the true time. */
     private long submitInstruction() {
         cluster.submitEnvelope(0, cluster.signInstructions(0, "pay"));

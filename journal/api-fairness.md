@@ -10,7 +10,7 @@ replay had no limit on CPU time: in every collapse on 64 hosts, replay alone cos
 
 | Option | Result |
 |---|---|
-| A fixed quota of 1 / n per member | Not built: one member may own most gateways. The existing quota for entry streams showed it. Four validators had 4 x 32 streams for one member, so some of its 132 readers could never be served. |
+| A fixed quota of 1 / n per member | Not built: one member may own most gateways. With that quota, four validators gave one member 4 x 32 entry streams, the probable reason why 5 of 132 readers timed out. |
 | **One capacity, and eviction of the largest holder** | Kept, as `SharedResource`, for all six resources |
 | End an evicted call with an error status | Not built: the status waits behind the unread responses and frees nothing. An eviction closes the connection. |
 | Unauthenticated connections as one more member | Not built: an outsider could then take half of the connections from a large member. They have a reserve of a fifth, so they can neither evict members nor be locked out by them. |
@@ -32,7 +32,9 @@ sockets would exclude everyone. The search for the largest holder is linear; it 
   ([overload control](overload-control.md)).
 - The first pause rule ignored the slice's own duration. In the simulated test, an executor with 1 ms tasks got 13% of a core beside one
   with 50 ms tasks, of a budget of 50%.
-- The burst of 2 CPU-seconds is an estimate for 1,100 connections to a cold process, not a measurement.
+- A connection costs about 2.5 ms on hosts, and 3.2 ms in a cold process on a busy machine. So the burst of 2 CPU-seconds admits 600 at once,
+  and 1,100 would take 3 s. That suffices because gateways open their standbys slowly: when all 9,000 restarted, two sampled validators had
+  189 and 237 connections in the next sample, and the worst window's p99 was 1.5 s (64 hosts, one run).
 
 On 64 hosts with 21 validators frozen and later killed (one run), the budgets were nearly unused: 0.013 to 0.04 cores per validator,
 readers included.

@@ -80,7 +80,7 @@ final class ProcessMonitor {
 
     PeerNetwork observeNetwork(PeerNetwork network) {
         return !validator.isHonest()
-                ? network
+                ? new FalseHistoryNetwork(network)
                 : new ForwardingPeerNetwork(network) {
                     @Override
                     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {

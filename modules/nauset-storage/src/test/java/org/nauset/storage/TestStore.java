@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.HistoryGaps;
-import org.nauset.consensus.port.LongRanges;
 import org.nauset.consensus.port.ValidatorStore.LoggedUnit;
 import org.nauset.storage.disk.Disk;
 

@@ -2,7 +2,7 @@ package org.nauset.consensus.message;
 
 import java.util.Comparator;
 import java.util.List;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 

@@ -1,6 +1,7 @@
 package org.nauset.consensus.port;
 
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;

@@ -1,5 +1,7 @@
 package org.nauset.consensus.port;
 
+import org.nauset.consensus.collection.LongRanges;
+
 /**
  * The old blocks that the store needs from peers.
  *

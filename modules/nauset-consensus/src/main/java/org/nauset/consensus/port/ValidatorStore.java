@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.StoredHeights;
-import org.nauset.consensus.port.LongRanges;
 
 /** Exchanges the stored heights with the peers. A peer of version 1 reports none. */
 public final class HistoryReports {

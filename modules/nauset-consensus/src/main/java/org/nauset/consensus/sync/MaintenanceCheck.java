@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.port.LongRanges;
 import org.nauset.consensus.port.MaintenanceStatus;
 
 /** Works out which validators sign, and whether ordering and the history would survive without this one. */

@@ -3,7 +3,7 @@ package org.nauset.storage.file;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 
 /** The 16^level consecutive file numbers that start at groupIndex * 16^level. A group of level 0 is one file. */
 public record FileGroup(int level, long groupIndex) {

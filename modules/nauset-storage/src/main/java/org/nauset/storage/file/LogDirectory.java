@@ -3,7 +3,7 @@ package org.nauset.storage.file;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.Disk;

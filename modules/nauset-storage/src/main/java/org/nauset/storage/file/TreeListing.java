@@ -1,7 +1,7 @@
 package org.nauset.storage.file;
 
 import java.io.IOException;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.disk.Disk;
 
 /** The files of one kind in the subdirectories of a disk. It lists a subdirectory only when a query needs it, and once. */

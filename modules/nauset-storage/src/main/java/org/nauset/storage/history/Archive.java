@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;

@@ -3,7 +3,7 @@ package org.nauset.storage.history;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;

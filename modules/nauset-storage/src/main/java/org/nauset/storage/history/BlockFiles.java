@@ -5,7 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.Locations;

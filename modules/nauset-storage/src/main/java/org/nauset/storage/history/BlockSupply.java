@@ -1,7 +1,7 @@
 package org.nauset.storage.history;
 
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.log.BlockReader;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 

@@ -3,7 +3,7 @@ package org.nauset.storage.history;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 
 /** Passes blocks from peers to a maintenance executor. Thread-safe. */

@@ -1,6 +1,6 @@
 package org.nauset.storage.history;
 
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.StoreSettings;
 
 /** What the background work shares. The consensus thread sets the values, and any thread reads them. */

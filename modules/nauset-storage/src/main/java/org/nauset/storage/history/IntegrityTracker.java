@@ -1,7 +1,7 @@
 package org.nauset.storage.history;
 
 import java.util.function.Supplier;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.disk.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,7 @@
 package org.nauset.storage.history;
 
 import java.io.IOException;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.index.BlockSource;
 import org.nauset.storage.log.BlockReader;

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.index.LogBlocks;
 import org.nauset.storage.log.BlockRow;

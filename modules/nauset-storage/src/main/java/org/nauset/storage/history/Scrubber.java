@@ -3,7 +3,7 @@ package org.nauset.storage.history;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 
 /**
  * Checks every stored block against its checksums at a bounded rate. A pass runs from the newest height down, so it ends

@@ -1,7 +1,7 @@
 package org.nauset.storage.index;
 
 import java.util.Collection;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.storage.log.BlockRow;

@@ -3,7 +3,7 @@ package org.nauset.storage.recovery;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.storage.disk.Disk;

@@ -1,9 +1,9 @@
 package org.nauset.lab.simulation.cluster;
 
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
-import org.nauset.consensus.port.LongRanges;
 import org.nauset.consensus.port.PeerNetwork;
 
 /** Makes a liar report that it stores every block. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;

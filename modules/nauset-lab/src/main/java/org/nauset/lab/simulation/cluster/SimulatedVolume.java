@@ -3,7 +3,7 @@ package org.nauset.lab.simulation.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.storage.LogReader;

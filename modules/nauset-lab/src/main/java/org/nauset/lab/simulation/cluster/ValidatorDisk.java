@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.LongRanges;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.lab.simulation.disk.SimulatedDisk;

@@ -10,12 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.StoredHeights;
-import org.nauset.consensus.port.LongRanges;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.storage.StoreSettings;
 

@@ -1,4 +1,4 @@
-package org.nauset.consensus.port;
+package org.nauset.consensus.collection;
 
 import java.util.Arrays;
 import java.util.Comparator;

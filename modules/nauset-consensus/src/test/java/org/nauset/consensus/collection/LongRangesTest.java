@@ -1,4 +1,4 @@
-package org.nauset.consensus.port;
+package org.nauset.consensus.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

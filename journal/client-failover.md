@@ -1,5 +1,7 @@
 # Client failover
 
+This describes the client of release 0.1.0. [gateway-routing.md](gateway-routing.md) has the design that replaced it.
+
 What happens when all near validators fail together is in [regional-failover.md](regional-failover.md), which also
 replaces the choice of a replacement below.
 

@@ -1,5 +1,7 @@
 # Balancing load among validators
 
+This describes the client of release 0.1.0. [gateway-routing.md](gateway-routing.md) has the design that replaced it.
+
 ## Problem
 
 Three results on 64 hosts had one cause: a validator's units were full while others had room, and a gateway learned of it only from

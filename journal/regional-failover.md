@@ -1,5 +1,7 @@
 # Failover when all near validators fail
 
+This describes the client of release 0.1.0. [gateway-routing.md](gateway-routing.md) has the design that replaced it.
+
 ## Problem
 
 On 64 hosts, with the 21 European validators cut off from the others, p99 was 8,575 ms and 27,022 instructions were

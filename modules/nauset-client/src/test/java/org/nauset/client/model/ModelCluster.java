@@ -106,7 +106,7 @@ final class ModelCluster {
             }
             tasks.set(nowMillis, List.of());
         }
-        return measurements.createSummary(load.getGatewayCount());
+        return measurements.createSummary(load.getGateways());
     }
 
     private void startIncident() {
@@ -116,17 +116,21 @@ final class ModelCluster {
         List<Incident> behaviors = List.copyOf(EnumSet.range(Incident.KILL, Incident.FORGED_COPY));
         ModelScenario.Network network = scenario.network();
         switch (incident) {
-            case KILL, FREEZE ->
+            case KILL, FREEZE, CENSOR_NEARBY ->
                 validators.stream()
                         .sorted(Comparator.comparingInt(
                                 validator -> -network.bestConnectedSites.indexOf(network.getSite(validator.index))))
                         .limit(faultBound)
-                        .forEach(validator -> validator.setBehavior(incident));
+                        .forEach(validator ->
+                                validator.setBehavior(incident == Incident.CENSOR_NEARBY ? Incident.CENSOR : incident));
             case MIXED, MIXED_AFTER_STALL ->
                 validators
                         .subList(0, faultBound)
                         .forEach(validator -> validator.setBehavior(
                                 behaviors.get(Math.floorMod(validator.index + scenario.seed(), behaviors.size()))));
+            case CENSOR_ALL_LINKS ->
+                validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(Incident.CENSOR));
+            case BRIEF_FREEZE -> interruptValidators(faultBound, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case PAUSE -> interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case POWER_LOSS, COLD_START ->
                 interruptValidators(validators.size(), Incident.KILL, ModelScenario.OUTAGE_MILLIS);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewaySettings;
@@ -82,6 +83,10 @@ final class ModelGateway implements GatewayPorts {
         return gateway.getStatistics().latencyMillis();
     }
 
+    boolean isAtHome() {
+        return gateway.getStatistics().primaryValidatorIndex() == memberIndex;
+    }
+
     boolean isFinal(long sequence) {
         return finalSequences.get((int) sequence);
     }
@@ -118,7 +123,13 @@ final class ModelGateway implements GatewayPorts {
 
     @Override
     public ValidatorDirectory getDirectory() {
-        return new ValidatorDirectory(cluster.scenario.validatorCount(), List.of());
+        return new ValidatorDirectory(
+                cluster.scenario.validatorCount(),
+                cluster.scenario.incident() == ModelScenario.Incident.CENSOR_ALL_LINKS
+                        ? IntStream.range(0, 7)
+                                .mapToObj(offset -> (memberIndex + offset) % cluster.genesis.getFaultBound())
+                                .toList()
+                        : List.of());
     }
 
     @Override

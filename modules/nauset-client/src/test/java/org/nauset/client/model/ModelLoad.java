@@ -32,12 +32,12 @@ final class ModelLoad {
         if (scenario.incident() == Incident.HALF_LOAD) {
             assignRates(memberIndex -> Math.min(memberIndex, 1), group -> STANDARD_RATE / 2);
         } else {
-            assignRates(memberIndex -> 0, group -> Double.parseDouble(System.getProperty("rate", "" + STANDARD_RATE)));
+            assignRates(memberIndex -> 0, group -> STANDARD_RATE);
         }
     }
 
-    int getGatewayCount() {
-        return gateways.size();
+    List<ModelGateway> getGateways() {
+        return gateways;
     }
 
     void startIncident() {

@@ -1,6 +1,7 @@
 package org.nauset.client.model;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The latencies of a run, and its message counts from the incident's onset. */
@@ -9,12 +10,13 @@ final class ModelMeasurements {
     private static final int BUCKET_COUNT = 3000;
 
     /**
-     * Percentages are of the final instructions.
+     * Other percentages are of the final instructions.
      *
      * @param windowP99Millis of the worst 10 s of submission time
      * @param memberP99Millis of the worst member within its share, from the onset
      * @param refusedCount of members within their share
      * @param duplicatePercent the copies beyond an instruction's first that no validator rejected
+     * @param homePercent the gateways that end the run at their own validator
      * @param minWindowRate the receipts per second in the worst 10 s after the onset, at scale 1
      */
     record Summary(
@@ -29,6 +31,7 @@ final class ModelMeasurements {
             long requestPercent,
             long taskPercent,
             double handshakesPerGateway,
+            long homePercent,
             long minWindowRate) {}
 
     long openCount;
@@ -77,7 +80,7 @@ final class ModelMeasurements {
         }
     }
 
-    Summary createSummary(int gatewayCount) {
+    Summary createSummary(List<ModelGateway> gateways) {
         int onsetSecond = ModelScenario.ONSET_MILLIS / 1000;
         return new Summary(
                 computeWorstP99(latenciesBySecond, onsetSecond - 10, 10),
@@ -90,7 +93,8 @@ final class ModelMeasurements {
                 computePercent(streamedReceiptCount),
                 computePercent(requestCount),
                 computePercent(taskCount),
-                Math.round(10.0 * handshakeCount / gatewayCount) / 10.0,
+                Math.round(10.0 * handshakeCount / gateways.size()) / 10.0,
+                100 * gateways.stream().filter(ModelGateway::isAtHome).count() / gateways.size(),
                 IntStream.rangeClosed(onsetSecond + 1, receiptsBySecond.length - 10)
                                 .mapToLong(second -> Arrays.stream(receiptsBySecond, second, second + 10)
                                         .sum())

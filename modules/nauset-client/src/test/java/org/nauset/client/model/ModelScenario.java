@@ -96,6 +96,12 @@ record ModelScenario(
         MIXED,
         /** As MIXED, and the first round takes 3 s. */
         MIXED_AFTER_STALL,
+        /** The validators of the best-connected sites censor. */
+        CENSOR_NEARBY,
+        /** f validators censor, and every gateway prefers seven of them. */
+        CENSOR_ALL_LINKS,
+        /** f validators freeze for PAUSE_MILLIS. */
+        BRIEF_FREEZE,
         /** Rounds take 215 ms, and no validator is faulty. */
         SLOW_ROUNDS,
         /** f + 1 validators freeze for PAUSE_MILLIS. */

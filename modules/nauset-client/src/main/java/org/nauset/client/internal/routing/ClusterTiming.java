@@ -30,6 +30,7 @@ final class ClusterTiming {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     private final double maxBlockBytes;
+    private final double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
     private double fullness;
 
@@ -47,6 +48,8 @@ final class ClusterTiming {
     ClusterTiming(Genesis genesis) {
         maxBlockBytes =
                 (double) genesis.getValidatorCount() * genesis.parameters().maxUnitBytes();
+        maxBlockEntries =
+                (double) genesis.getValidatorCount() * genesis.parameters().maxUnitInstructions();
     }
 
     long getTimeoutMillis() {
@@ -88,9 +91,8 @@ final class ClusterTiming {
         if (waitedMillis > STALL_MILLIS && unexplainedMillis > STALL_MILLIS) {
             stallEndMillis = nowMillis;
         }
-        fullness +=
-                ((header.payloadBytes() + (long) header.entryCount() * ENTRY_OVERHEAD_BYTES) / maxBlockBytes - fullness)
-                        / 2;
+        long blockBytes = header.payloadBytes() + (long) header.entryCount() * ENTRY_OVERHEAD_BYTES;
+        fullness += (Math.max(blockBytes / maxBlockBytes, header.entryCount() / maxBlockEntries) - fullness) / 2;
         newestHeader = header;
         receiptMillis = nowMillis;
         if (intervalStartHeader == null) {

@@ -69,7 +69,7 @@ final class LinkPool {
     private int orderIndex;
     private int connectFailureCount;
     private int homeFailureCount;
-    private int replacementCount;
+
     private int measurementIndex;
     private long nextPollMillis = ClusterTiming.DISTANT_PAST;
     private long nextConnectMillis = ClusterTiming.DISTANT_PAST;
@@ -197,9 +197,7 @@ final class LinkPool {
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
-        if (demand == Demand.NONE) {
-            replacementCount = 0;
-        } else if (nowMillis >= nextConnectMillis) {
+        if (demand != Demand.NONE && nowMillis >= nextConnectMillis) {
             meetDemand(demand, targetCount, timeoutMillis, nowMillis);
         }
         boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
@@ -228,7 +226,7 @@ final class LinkPool {
                 openNextLink(nowMillis);
             }
         } else if (demand == Demand.REPLACEMENT && nowMillis >= nextReplacementMillis) {
-            nextReplacementMillis = nowMillis + drawReplacementDelay(replacementCount++ / 2);
+            nextReplacementMillis = nowMillis + drawReplacementDelay(0);
             openNextLink(nowMillis);
             if (links.size() > targetCount) {
                 links.stream()

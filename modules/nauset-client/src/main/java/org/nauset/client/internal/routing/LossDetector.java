@@ -15,9 +15,6 @@ final class LossDetector {
     /** Each final envelope adds this much to the budget, which bounds the duplicates in a slow cluster. */
     private static final double BUDGET_PER_ENVELOPE = 0.1;
 
-    /** While searching, a second resend goes over two links; with so few open envelopes, the first does too. */
-    private static final int MAX_DOUBLED_ENVELOPE_COUNT = 64;
-
     private static final int MAX_DELAY_COUNT = 3;
 
     private final LinkPool pool;
@@ -243,7 +240,8 @@ final class LossDetector {
                 envelopes.replaceCopy(copy);
             }
         }
+        // A gateway with few envelopes cannot try several links with different ones.
         envelope.needsTwoCopies =
-                !isOrdered && (envelopes.getCount() <= MAX_DOUBLED_ENVELOPE_COUNT || envelope.copies.size() > 1);
+                !isOrdered && (envelopes.getCount() <= PROBE_ENVELOPE_COUNT || envelope.copies.size() > 1);
     }
 }

@@ -43,6 +43,10 @@ public final class Router {
     /** An envelope of this age has been kept out by every link, even if they serve others. */
     private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
 
+    private static final long CONGESTED_WAIT_MILLIS = 2000;
+    /** A validator repeats its report within this time while the backlog lasts. */
+    private static final long BACKLOG_REPORT_MILLIS = 4000;
+
     private static final long MAX_FLUSH_INTERVAL_MILLIS = 250;
 
     private final GatewayPorts ports;
@@ -163,10 +167,10 @@ public final class Router {
                 - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
     }
 
-    /** True if envelopes wait for room, a validator has recently reported a backlog, and blocks confirm a high load. */
+    /** True if envelopes are waiting, a validator has recently reported a backlog, and blocks confirm a high load. */
     public boolean isCongested(long nowMillis) {
-        return envelopes.peekQueued() != null
-                && nowMillis - backlogMillis < timing.getTimeoutMillis()
+        return (envelopes.peekQueued() != null || getWaitedMillis(nowMillis) > CONGESTED_WAIT_MILLIS)
+                && nowMillis - backlogMillis < BACKLOG_REPORT_MILLIS
                 && timing.isLoaded();
     }
 

@@ -10,7 +10,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  */
 final class InFlightLimit {
     private static final long PERIOD_MILLIS = 500;
-    /** Under overload the gateway holds the receipts of this many periods, which makes that its latency. */
+    /** A backlog above the receipts of this many periods is excessive. Under overload, one period less is allowed. */
     private static final int BACKLOG_PERIOD_COUNT = 6;
     /** A failover starts to reduce the backlog within this many periods. */
     private static final int OVERLOAD_SCORE = 8;
@@ -30,6 +30,9 @@ final class InFlightLimit {
     /** When the last receipt arrived, or the gateway last had nothing in flight. */
     private long progressMillis;
 
+    /** The end of the last long wait for a receipt, which includes the wait for a first connection. */
+    private long gapEndMillis;
+
     private long periodStartMillis;
     private int periodStartCount;
     private long periodStartRefusedCount;
@@ -41,10 +44,14 @@ final class InFlightLimit {
         burstCount = BURST_UNIT_COUNT * parameters.maxUnitInstructions();
         progressMillis = nowMillis;
         periodStartMillis = nowMillis;
+        gapEndMillis = nowMillis - STALL_RECOVERY_MILLIS;
     }
 
     void recordOutcome(long nowMillis) {
         recentReceipts.addCount(1, nowMillis);
+        if (nowMillis - progressMillis > OUTAGE_MILLIS / 2) {
+            gapEndMillis = nowMillis;
+        }
         progressMillis = nowMillis;
     }
 
@@ -54,7 +61,7 @@ final class InFlightLimit {
             progressMillis = nowMillis;
         }
         int receiptCount = (int) recentReceipts.getSum(nowMillis);
-        boolean isRecovering = nowMillis - router.getStallEndMillis() < STALL_RECOVERY_MILLIS;
+        boolean isRecovering = nowMillis - Math.max(gapEndMillis, router.getStallEndMillis()) < STALL_RECOVERY_MILLIS;
         boolean isConfirmed =
                 !isRecovering && nowMillis - progressMillis < PERIOD_MILLIS && router.isCongested(nowMillis);
         // A period ends only with progress, so a pause of the cluster counts for nothing.
@@ -65,8 +72,10 @@ final class InFlightLimit {
                     && !isRecovering
                     && inFlightCount > receiptCount + SMALL_COUNT
                     && (inFlightCount >= periodStartCount || refusedCount > periodStartRefusedCount);
+            // In a full cluster, periods without a receipt are part of the overload; otherwise, of a failover.
+            int maxPeriodCount = router.isClusterFull() ? MAX_SCORE_STEP : 1;
             long step = hasRefused || isExcessive
-                    ? (isConfirmed ? MAX_SCORE_STEP : Math.min(periodCount, MAX_SCORE_STEP))
+                    ? (isConfirmed ? MAX_SCORE_STEP : Math.min(periodCount, maxPeriodCount))
                     : -periodCount;
             overloadScore = (int) Math.max(0, Math.min(2 * OVERLOAD_SCORE, overloadScore + step));
             periodStartMillis = progressMillis;
@@ -78,7 +87,7 @@ final class InFlightLimit {
             return SMALL_COUNT;
         }
         if (overloadScore >= OVERLOAD_SCORE) {
-            return receiptCount + 1;
+            return receiptCount * (BACKLOG_PERIOD_COUNT - 1) / BACKLOG_PERIOD_COUNT + 1;
         }
         return isConfirmed ? receiptCount + burstCount : Integer.MAX_VALUE;
     }

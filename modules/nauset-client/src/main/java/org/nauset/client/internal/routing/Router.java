@@ -43,6 +43,7 @@ public final class Router {
     /** An envelope of this age has been kept out by every link, even if they serve others. */
     private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
 
+    private static final double FULL_CLUSTER_FULLNESS = 0.6;
     private static final long CONGESTED_WAIT_MILLIS = 2000;
     /** A validator repeats its report within this time while the backlog lasts. */
     private static final long BACKLOG_REPORT_MILLIS = 4000;
@@ -171,7 +172,12 @@ public final class Router {
     public boolean isCongested(long nowMillis) {
         return (envelopes.peekQueued() != null || getWaitedMillis(nowMillis) > CONGESTED_WAIT_MILLIS)
                 && nowMillis - backlogMillis < BACKLOG_REPORT_MILLIS
-                && timing.isLoaded();
+                && isClusterFull();
+    }
+
+    /** True if recent blocks are fuller than slow rounds or flooders alone make them. */
+    public boolean isClusterFull() {
+        return timing.getFullness() > FULL_CLUSTER_FULLNESS;
     }
 
     /** When the first receipt after the last stall of the whole cluster arrived. */

@@ -1,0 +1,92 @@
+# Routing for a gateway that is its own process
+
+[docs/failover.md](../docs/failover.md) has the resulting rules.
+
+## Problem
+
+Release 0.1.0 was measured with up to 1,500 gateways in one process, which pooled what they knew about validators. In prototype
+runs with independent gateways on 64 hosts, 21 mixed liars gave a worst 10 s window (p99) of 3.8 to 19 s, and a 5 s pause refused
+205,689 instructions. Resending everything late gave 47 s, because duplicates and handshakes used up the validators' CPU. A
+prototype with warm links that resent only on evidence gave 2.0 to 3.4 s, and 3.1 s with 21 frozen. That was the starting point.
+
+## Method
+
+The production gateway runs behind ports for clock, randomness, transport and signing. `GatewayRoutingTest` runs it against 64
+modelled validators with abstract consensus, in which a round lasts until a quorum has done its CPU work. "Model" figures are one
+seed with 900 gateways, and a tenth of the load, unit size and CPU; "full model" has 9,000. Differences under about 10% are noise,
+and a window's p99 can jump when the affected share is near 1%. **The model does not reproduce the hosts' collapse under
+unlimited resending,** so it cannot justify removing a limit on duplicates.
+
+## Each rule removed by itself
+
+Runs end 22 s after the onset. Times are the worst window's p99 in ms unless stated, on `atlantic` unless stated.
+
+| Rule removed | Case | With | Without |
+|---|---|---|---|
+| Credit by block timestamp (the last copy gets it) | Rounds slow to 215 ms, no fault | 2,380; 12% duplicates | 4,070; 40%; 4,147 refused |
+| Status call on all links at a failover | Frozen, worst member | 1,170 | 2,140 |
+| A lagging receipt stream is a fault | Withheld receipts, worst member | 650 | 1,530 |
+| A slow refusal is a fault | Slow refusals, from 10 s on | 420 | 910 |
+| Six standbys (two instead) | Frozen, worst member | 1,170 | 7,860 |
+| Stall detection | 5 s pause, refused | 0 | 2,235 |
+| Trials | Gateways at home 22 s after a 5 s freeze began | 93% | 67% |
+| An eighth of a window for unproven links | Censors on `global`, worst member | 3,200 | 4,500 |
+| Reacting to `has_backlog` | 1.2 times overload, from 10 s on | 3,740 | 5,350 |
+| A second timeout for a link that progresses | 1.2 times overload, duplicates | 4% | 7% |
+| Three candidates, near and distant (the nearest instead) | Nearby censors, full model, worst member | 1,640 | 2,170 |
+| Two copies of a resend | Nearby censors, full model | 1,430 | 1,530 |
+| Resending on evidence | Eight cases | | No change |
+
+Evidence stays although the budget hides it here: a slow gateway that sends a file to a censor has earned no budget. Two copies cost
+5 points more duplicates in a slow cluster when they applied up to 64 open envelopes, so they now apply up to 8.
+
+## How much to resend without evidence
+
+Full model. The two middle cases have validators that do not skip duplicates.
+
+| Design | Nearby censors | Mixed liars | 215 ms rounds; duplicates | Censors, `global` | 5 s pause, duplicates (model) |
+|---|---|---|---|---|---|
+| Probes only | 1,410 | 2,160 | 1,600; 10% | 2,540 | 32% |
+| **A budget of 10%** | 1,430 | 1,810 | 1,720; 12% | 2,910 | 35% |
+| Everything late | 1,510 | 1,800 | 1,740; 11% | 2,890 | 43% |
+
+The budget gives the first failover the speed of resending everything, and bounds what a slow cluster gets afterwards. It loses on
+`global`, probably because a third of the blind resends meet a second censor. Mixed liars are the main case, so it stays.
+
+## On 64 hosts
+
+One run each, with 9,000 independent gateways. The validators changed between the two builds too.
+
+| Case | First version | With status calls, the limit for unproven links and faster window recovery |
+|---|---|---|
+| 21 frozen: worst window; worst member | 2.2 s; 5.0 s | 1.4 s; 1.5 s |
+| 21 mixed liars, with a consensus stall of 2 to 3 s at the onset | 7.4 s; 59,109 refused | 3.0 s; none |
+| 5 s pause, refused | 21,989 | 0 |
+
+## Wrong guesses
+
+- **One timeout per failover.** A busy gateway overflowed to its nearest links, which had frozen with its own validator, and found each by
+  another timeout. The model hardly showed it; hosts did.
+- **A refusal should cut the window to what the validator held.** After a stall that is nothing, and regrowth took seconds. A floor of
+  1/32 of the window instead sent each envelope six times in a small cluster, whose units are large. It now keeps a quarter per pause.
+- **Every receipt is a latency sample.** After a restart, resumed envelopes were final before they were sent. The timeout fell below
+  the latency on `global`, honest links were blamed, and 671 instructions were refused.
+- **More links drain a backlog.** They do after a stall, but at 1.2 times overload they cut throughput from 158,000 to 130,000/s.
+  Block fullness, which liars cannot set, now tells the two apart.
+- **Earlier loss detection,** as soon as a copy sent T / 8 later was final, changed windows by at most 5%. Starting an ordered gateway's
+  search at a distant link, and suspending the budget in a full cluster, gained nothing either.
+- **A link that refuses at once needs no suspicion.** A simulator seed had a primary that refused at once, while the gateway had no receipt for its
+  revocation. No envelope was ever late, so no other stream opened. Any link that gets an envelope after T now streams too.
+
+## Flush interval
+
+Collecting instructions for fullness² × L / 8, in place of 4 ms, raised the model's throughput at an offered 170,000/s from 142,000 to
+151,000/s, with half the requests.
+
+## Still weak, in the model
+
+- Mixed liars on `global` (rounds of 215 to 260 ms) give 3.7 s, and forged copies there 3.4 s. On `atlantic` the worst member has 2.2 s.
+- A liar that serves just within the timeout keeps its gateways, at about 1 s.
+- At 3 times overload, throughput is 123,000/s against 155,000/s at 1.2 times; it was the same with failover switched off. What the
+  busiest gateways accept before they detect the overload waits 30 s or more.
+- A gateway all of whose seven links censor needs about 6 s.

@@ -61,3 +61,18 @@ An average validator checks 35% of the signatures at 64 validators on both profi
 150. With 21 killed or withholding it checks 51 to 54%, against an assignment of 23 in 43. So attestations arrive before their units are
 ordered, and local fallback is within the rounding of these figures, about 1%. Verification takes at most 6 ms here; the margin under real
 load was not measured.
+
+## Phases at distant sites
+
+A Frankfurt unit reaches the first tier about 6 ms after the next round has begun, and waits a round. Creating it later should remove
+that wait. To bound the gain, each site was given a fixed phase on the wall clock. 31 validators, `atlantic`, `--pause-ms 25`:
+
+| Variant | p50 / p99 | Worst member |
+|---|---|---|
+| Default | 275 / 345 | 366 |
+| Create after 25 ms when f + 1 peers are ahead | 273 / 344 | 366 |
+| All sites in phase | 265 / 339 | 344 |
+| Europe 30 ms later | 264 / 335 | 362 |
+| London 40 and Frankfurt 35 ms later | 265 / 339 | 358 |
+
+A gain of 40 ms was expected. At most 10 ms does not justify a controller that would have to find these phases, so none was built.

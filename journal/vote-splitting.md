@@ -5,7 +5,7 @@ ends it, or by sending their units to few peers, so that everyone else must fetc
 `atlantic` and 3 s on `global`.
 
 **Decision.** The first tier is on, with f + 1 members. The fetcher requests several rounds at once, and withheld units
-without delay. The parent policy `avoids_late_parents` is off.
+without delay. The parent policy `avoids_late_parents` was off, and [relays](unit-relays.md) have replaced it.
 
 Figures are p50 / p99 in ms from `./nauset-lab simulate --profile ... --processing-ms 6`, over 5 to 25 simulated seconds
 and one seed unless stated. They exclude the client's hop and CPU contention. Windows this short overstate one-time events:

@@ -73,3 +73,4 @@ validators would miss partitions, and the scenario does not know of faults that 
 - `forged_copies` found a stall. A forger's units were neither linked nor verified until an honest validator was 200 ms
   late; one batch then held eight full units per forger, and every validator checked them all. With 2 forgers among 7
   validators, a pause of 0.4 s gave a p99 of 4,215 ms and 81,000 signature checks, against 589 ms and 7,000 with 2 censors.
+  Now that a forger is linked only after 3 s without a quorum, the same run gives 600 ms.

@@ -13,10 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from run_scenarios import REPOSITORY_ROOT
 from use_clients import TIMEOUT_SECONDS, VALIDATOR_COUNT, ClientCheck, create_leaf, parse_lines, run_checked, run_nauset
 
-PRUNING_VALIDATORS = (0, 1)
+ARCHIVING_VALIDATOR, PRUNING_VALIDATOR = 0, 1
 WIPED_VALIDATOR, DAMAGED_VALIDATOR = 2, 3
 # The lowest limit, which the padded payloads exceed within a phase.
-RETENTION_SETTINGS = 'retention_bytes = 1048576\narchive_directory = "archive"\n'
+RETENTION_SETTING = "retention_bytes = 1048576\n"
+ARCHIVE_SETTING = 'archive_directory = "archive"\n'
 PAYLOAD_BYTES = 1000
 # More than gc_depth, so that no unit of an earlier segment is needed, and than two snapshot intervals.
 PHASE_BLOCK_COUNT = 160
@@ -35,9 +36,9 @@ class StorageCheck(ClientCheck):
         return self.directory / "validators" / str(validator_index)
 
     def enable_retention(self):
-        for validator_index in PRUNING_VALIDATORS:
+        for validator_index, setting in ((ARCHIVING_VALIDATOR, ARCHIVE_SETTING), (PRUNING_VALIDATOR, "")):
             config_file = self.get_validator_directory(validator_index) / "validator.toml"
-            config_file.write_text(RETENTION_SETTINGS + config_file.read_text())
+            config_file.write_text(RETENTION_SETTING + setting + config_file.read_text())
 
     def get_status(self, validator_index):
         result = run_nauset("status", "--config", self.directory / "reader.toml", "--validator", validator_index)
@@ -71,28 +72,24 @@ class StorageCheck(ClientCheck):
         return self.directory / role / f"{role}.toml"
 
     def damage_old_segment(self):
-        """Flips a bit of a payload. The validator must stop when it reads it, and repair it at its next start."""
+        """Flips a bit of a payload. The validator must repair the block when a reader asks for it, and keep running."""
         segment_files = sorted((self.get_validator_directory(DAMAGED_VALIDATOR) / "data").glob("*.log"))
         segment_file = next(path for path in segment_files if b"payment 100." in path.read_bytes())
         self.kill_validators(DAMAGED_VALIDATOR)
         segment_file.write_bytes(segment_file.read_bytes().replace(b"payment 100.", b"payment 101."))
         self.start_cluster()
-        command = [REPOSITORY_ROOT / "nauset", "tail", "--config", self.directory / "reader.toml", "--from=0"]
-        with subprocess.Popen(
-            [*command, f"--validator={DAMAGED_VALIDATOR}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-        ) as reader:
-            try:
-                wait_until(
-                    "the damaged validator's exit",
-                    lambda: "stopped" in run_nauset("cluster", "status", "--dir", self.directory).stdout,
-                )
-            finally:
-                reader.kill()
-        self.start_cluster()
+        arguments = ["--config", self.directory / "reader.toml", "--from=0", "--count=1000"]
+        repaired, expected = (
+            parse_lines(run_checked("tail", *arguments, f"--validator={validator_index}"))
+            for validator_index in (DAMAGED_VALIDATOR, WIPED_VALIDATOR)
+        )
+        self.check_condition(repaired == expected, "same_blocks", "the damaged validator serves other entries")
+        status = run_nauset("cluster", "status", "--dir", self.directory).stdout
+        self.check_condition("stopped" not in status, "rejoined", f"after the damage, status={status!r}")
         self.wait_for_backfill(DAMAGED_VALIDATOR)
 
     def apply_faults(self):
-        """A start begins a new segment. After the wipe, only the repaired validator holds the first blocks."""
+        """A start begins a new segment. After the wipe, only the repaired log and the archive hold the first blocks."""
         self.wait_for_blocks()
         self.kill_validators(*range(VALIDATOR_COUNT))
         self.start_cluster()
@@ -101,7 +98,7 @@ class StorageCheck(ClientCheck):
         self.kill_validators(WIPED_VALIDATOR)
         shutil.rmtree(self.get_validator_directory(WIPED_VALIDATOR) / "data")
         self.wait_for_blocks()
-        self.kill_validators(PRUNING_VALIDATORS[1])
+        self.kill_validators(PRUNING_VALIDATOR)
         self.start_cluster()
         self.wait_for_backfill(WIPED_VALIDATOR)
 
@@ -134,25 +131,20 @@ class StorageCheck(ClientCheck):
         self.check_condition(reader.returncode == 1 and "REVOKED" in error_text, "authorization", message)
         return [create_leaf(entry) for entry in parse_lines(output_file.read_text())]
 
-    def check_pruned_validator(self, validator_index, entry_count):
-        """It refuses the first position, and its archive and data together hold every entry."""
-        arguments = [
-            "--config",
-            self.directory / "reader.toml",
-            "--from=0",
-            "--count=1",
-            "--validator",
-            validator_index,
-        ]
-        result = run_nauset("tail", *arguments)
-        message = f"validator={validator_index} answers position=0 with stderr={result.stderr!r}; expected PRUNED"
+    def check_retention(self, entry_count):
+        """Without an archive the first position is refused. An archive and its data together hold every entry."""
+        arguments = ["--config", self.directory / "reader.toml", "--from=0", "--count=1"]
+        result = run_nauset("tail", *arguments, f"--validator={PRUNING_VALIDATOR}")
+        message = f"validator={PRUNING_VALIDATOR} answers position=0 with stderr={result.stderr!r}; expected PRUNED"
         self.check_condition(result.returncode == 1 and "PRUNED" in result.stderr, "retention", message)
-        directories = [self.get_validator_directory(validator_index) / name for name in ("data", "archive")]
+        directories = [self.get_validator_directory(ARCHIVING_VALIDATOR) / name for name in ("data", "archive")]
+        is_removed = all(b"payment 100." not in path.read_bytes() for path in directories[0].glob("*.log"))
+        self.check_condition(is_removed, "retention", f"validator={ARCHIVING_VALIDATOR} has removed no segment")
         result = run_nauset("audit", "verify", "--genesis", self.directory / "genesis.json", *directories)
         self.check_condition(
             result.returncode == 0 and parse_lines(result.stdout)[-1]["entry_count"] == entry_count,
             "retention",
-            f"validator={validator_index} has audit={result.stdout[-400:]!r}; expected entry_count={entry_count}",
+            f"the archive has audit={result.stdout[-400:]!r}; expected entry_count={entry_count}",
         )
 
 
@@ -166,9 +158,8 @@ def check_storage(output_directory, base_port, seed):
     try:
         check.start_cluster()
         read_leaves = check.read_during_faults()
-        order = check.read_order((WIPED_VALIDATOR, DAMAGED_VALIDATOR))
-        # The other pruning validator was killed while the wiped one was down, and may have skipped blocks.
-        check.check_pruned_validator(PRUNING_VALIDATORS[0], len(order))
+        order = check.read_order((WIPED_VALIDATOR, DAMAGED_VALIDATOR, ARCHIVING_VALIDATOR))
+        check.check_retention(len(order))
     finally:
         run_nauset("cluster", "stop", "--dir", directory)
     check.check_condition(

@@ -128,7 +128,7 @@ public final class ConsensusCore {
         state = new ReplicatedState(cluster);
         graph = new UnitGraph(
                 genesis, state.getHistory(), ports.store(), settings.tuning().unitCacheBytes());
-        pendingUnits = new PendingUnits(genesis);
+        pendingUnits = new PendingUnits(genesis, settings.tuning().pendingUnitBytes());
         ParentResolver resolver = new ParentResolver(graph, pendingUnits);
         admission =
                 new UnitAdmission(genesis.parameters(), graph, pendingUnits, resolver, ports, new AdmissionListener());

@@ -14,20 +14,19 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** The pending units, bounded in bytes per source peer so that one peer cannot evict another's. */
 public final class PendingUnits {
-    /** Shared equally by the peers; at 64 validators it holds about 100 rounds of the standard load. */
-    private static final long TOTAL_BYTES = 160L << 20;
-
     private final int faultBound;
     private final long maxBytesPerPeer;
     private final SlotTable<PendingUnit> units;
     private final SlotTable<PendingUnit> waiters;
     private final List<NavigableMap<UnitReference, PendingUnit>> unitsByPeer;
     private final long[] bytesByPeer;
+    private int capacityFactor = 1;
+    private long firstNeededRound;
 
-    public PendingUnits(Genesis genesis) {
+    public PendingUnits(Genesis genesis, long totalBytes) {
         int validatorCount = genesis.getValidatorCount();
         maxBytesPerPeer =
-                Math.max(TOTAL_BYTES / validatorCount, 4L * genesis.parameters().maxUnitBytes());
+                Math.max(totalBytes / validatorCount, 4L * genesis.parameters().maxUnitBytes());
         faultBound = genesis.getFaultBound();
         units = new SlotTable<>(validatorCount);
         waiters = new SlotTable<>(validatorCount);
@@ -83,7 +82,13 @@ public final class PendingUnits {
         return units.listValues(0, Long.MAX_VALUE);
     }
 
-    /** Over the limit, drops the peer's highest rounds, which are the furthest from admission. */
+    /** Multiplies the limit by capacityFactor, and makes the units below firstNeededRound the first to be dropped. */
+    public void setEvictionPolicy(int capacityFactor, long firstNeededRound) {
+        this.capacityFactor = capacityFactor;
+        this.firstNeededRound = firstNeededRound;
+    }
+
+    /** Over the limit, drops the peer's unneeded rounds and then its highest, which are the furthest from admission. */
     void addUnit(PendingUnit unit) {
         UnitReference reference = unit.getReference();
         NavigableMap<UnitReference, PendingUnit> peerUnits = unitsByPeer.get(unit.sourcePeer);
@@ -92,8 +97,9 @@ public final class PendingUnits {
         }
         units.addValue(reference.round(), reference.creator(), unit);
         bytesByPeer[unit.sourcePeer] += unit.getChargedBytes();
-        while (bytesByPeer[unit.sourcePeer] > maxBytesPerPeer && peerUnits.size() > 1) {
-            removeUnit(peerUnits.lastEntry().getValue());
+        while (bytesByPeer[unit.sourcePeer] > capacityFactor * maxBytesPerPeer && peerUnits.size() > 1) {
+            boolean isOldestNeeded = peerUnits.firstKey().round() >= firstNeededRound;
+            removeUnit((isOldestNeeded ? peerUnits.lastEntry() : peerUnits.firstEntry()).getValue());
         }
     }
 

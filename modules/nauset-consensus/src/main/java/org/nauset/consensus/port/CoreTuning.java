@@ -9,8 +9,10 @@ package org.nauset.consensus.port;
  *     for the shares. Set it to the round interval if CPU time matters more than up to one round of latency. See
  *     journal/peer-transport.md.
  * @param unitCacheBytes the payloads of unordered units kept in memory; the others are read from the log
+ * @param pendingUnitBytes the units that may wait for parents, shared equally by the peers. At 64 validators the default holds about 100 rounds of the standard load.
  */
-public record CoreTuning(boolean sharesVerification, long checkpointShareDelayMillis, long unitCacheBytes) {
+public record CoreTuning(
+        boolean sharesVerification, long checkpointShareDelayMillis, long unitCacheBytes, long pendingUnitBytes) {
 
-    public static final CoreTuning DEFAULTS = new CoreTuning(true, 0, 128L << 20);
+    public static final CoreTuning DEFAULTS = new CoreTuning(true, 0, 128L << 20, 160L << 20);
 }

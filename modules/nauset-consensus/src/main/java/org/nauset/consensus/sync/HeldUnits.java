@@ -41,22 +41,38 @@ public final class HeldUnits {
         return lastHeight + 1;
     }
 
+    /**
+     * Under the highest load the pending units hold about 13 rounds, and a snapshot arrives about 17 rounds after the first
+     * one that it needs. So their limit doubles while the DAG is behind clusterHeight.
+     *
+     * @param snapshotHeight the height from which this validator expects to decide, or 0 if it will skip nothing
+     */
+    void retainUnits(long clusterHeight, long snapshotHeight) {
+        pendingUnits.setEvictionPolicy(
+                graph.getQuorumRound() < clusterHeight ? 2 : 1, snapshotHeight - ROUNDS_PER_DECISION);
+    }
+
+    long getQuorumRound() {
+        return graph.getQuorumRound();
+    }
+
+    /** Under overload many units lack attestations at every validator, so only half of a quorum must have them. */
     private boolean hasQuorum(long round) {
-        int missingCount = 0;
+        int unitCount = 0;
+        int attestedCount = 0;
         for (int creator = 0; creator < genesis.getValidatorCount(); creator++) {
-            if (!isHeld(round, creator) && ++missingCount > genesis.getFaultBound()) {
+            AdmittedUnit admitted = graph.findFirstUnit(round, creator);
+            PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
+            if (admitted != null) {
+                unitCount++;
+                attestedCount += admitted.getEnvelopeCount() == 0 || isAttested.test(admitted.getReference()) ? 1 : 0;
+            } else if (pending != null) {
+                unitCount++;
+                attestedCount += pending.getEnvelopeCount() == 0 || isAttested.test(pending.getReference()) ? 1 : 0;
+            } else if (creator - unitCount >= genesis.getFaultBound()) {
                 return false;
             }
         }
-        return true;
-    }
-
-    private boolean isHeld(long round, int creator) {
-        AdmittedUnit admitted = graph.findFirstUnit(round, creator);
-        if (admitted != null) {
-            return admitted.getEnvelopeCount() == 0 || isAttested.test(admitted.getReference());
-        }
-        PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
-        return pending != null && (pending.getEnvelopeCount() == 0 || isAttested.test(pending.getReference()));
+        return 2 * attestedCount > genesis.getQuorumSize();
     }
 }

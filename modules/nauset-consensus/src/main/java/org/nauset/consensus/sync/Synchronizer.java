@@ -206,6 +206,10 @@ public final class Synchronizer {
             long lastHeight = Math.min(peerHeights.getClusterHeight(), arrivedHeight);
             targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, lastHeight) - 1;
         }
+        // Downloads may be slower than the cluster. Only a snapshot whose next rounds are held then ends the lag.
+        long nearestSnapshotHeight = roundDownToSnapshot(peerHeights.getClusterHeight()
+                + context.cluster().getParameters().snapshotInterval() / 2);
+        heldUnits.retainUnits(peerHeights.getClusterHeight(), isFarBehind() ? nearestSnapshotHeight : 0);
         State nextState = selectState(nowMillis);
         if (nextState != state) {
             LOGGER.debug(
@@ -257,6 +261,24 @@ public final class Synchronizer {
                 > chain.getDecidedHeight() + context.cluster().getParameters().snapshotInterval() + FAR_BEHIND_BLOCKS;
     }
 
+    /** True if the candidate has the cluster's newest snapshot, and that skips several blocks that need a download. */
+    private boolean canReplaceDownloads(Candidate candidate) {
+        long height = roundDownToSnapshot(peerHeights.getClusterHeight());
+        return (state == State.DOWNLOADING || isDetached())
+                && candidate.status().snapshotHeight() >= height
+                && height > chain.getDecidedHeight() + LAG_BLOCKS
+                && height <= arrivedHeight;
+    }
+
+    /** True if neither the blocks nor the DAG are near the cluster's height. */
+    private boolean isDetached() {
+        return isFarBehind() && heldUnits.getQuorumRound() + FAR_BEHIND_BLOCKS < peerHeights.getClusterHeight();
+    }
+
+    private long roundDownToSnapshot(long height) {
+        return height - height % context.cluster().getParameters().snapshotInterval();
+    }
+
     /** The time since this validator last certified a block or had no peer ahead. */
     private long getStallMillis() {
         return context.getNowMillis() - Math.max(behindSinceMillis, chain.getCertifiedMillis());
@@ -305,6 +327,7 @@ public final class Synchronizer {
     private boolean requestSnapshot(Candidate candidate) {
         long reachedHeight = Math.min(candidate.status().certifiedHeight(), peerHeights.getClusterHeight());
         boolean isUseful = isSnapshotBehind(reachedHeight)
+                || canReplaceDownloads(candidate)
                 || (reachedHeight > chain.getCertifiedHeight() && getStallMillis() >= SNAPSHOT_FALLBACK_MILLIS);
         boolean isOnlyChoice = (isUseful && state == State.AWAITING_SNAPSHOT) || hasRemovedNextBlock(candidate);
         // A liar that serves blocks fastest is the first candidate, and must not receive every retry.

@@ -101,6 +101,7 @@ public record ValidatorConfig(
                         defaults.checkpointShareDelayMillis(),
                         0,
                         MAX_ROUND_INTERVAL_MILLIS),
-                config.getLong("unit_cache_bytes", defaults.unitCacheBytes(), 0, 1L << 40));
+                config.getLong("unit_cache_bytes", defaults.unitCacheBytes(), 0, 1L << 40),
+                CoreTuning.DEFAULTS.pendingUnitBytes());
     }
 }

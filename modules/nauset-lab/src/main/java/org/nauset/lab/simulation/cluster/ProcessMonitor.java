@@ -31,8 +31,8 @@ import org.nauset.validator.submission.SubmissionStatistics;
 final class ProcessMonitor {
     /** The rounds above the certified height plus gc_depth that the core admits while a vote is open. */
     private static final int MAX_UNDECIDED_ROUNDS = 256;
-    /** The core's limit for all peers together. */
-    private static final long MAX_PENDING_BYTES = 160L << 20;
+    /** The core's limit for all peers together, while it is behind. */
+    private static final long MAX_PENDING_BYTES = 320L << 20;
 
     private final SimulatedCluster cluster;
     private final SimulationContext context;

@@ -32,7 +32,10 @@ public record ValidatorOptions(
             ParentOverride parentOverride,
             SeededRandom random) {
         CoreTuning tuning = new CoreTuning(
-                random.drawBoolean(0.8), random.drawOneOf(0, 0, 10), random.drawOneOf(0, 2_000, 1 << 27));
+                random.drawBoolean(0.8),
+                random.drawOneOf(0, 0, 10),
+                random.drawOneOf(0, 2_000, 1 << 27),
+                CoreTuning.DEFAULTS.pendingUnitBytes());
         CoreSettings settings = CoreSettings.createDefaults(validatorIndex, 0)
                 .withRoundIntervals(
                         roundIntervalMillis * random.drawOneOf(1, 1, 1, 1, 2),

@@ -6,15 +6,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.CoreTuning;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
 
 /** Validator 0 falls behind. What it then requests, and what that costs. */
@@ -40,6 +45,40 @@ class CatchUpTest {
         assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThan(cluster.getReportedHeight() - 5);
         assertThat(cluster.getStatus(0).missingBlockHeight()).isZero();
         assertThat(listRequestedHeights()).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    /** The outages end at different points between two snapshots. With f busy creators or fewer, a quorum of every round is held. */
+    @ParameterizedTest
+    @CsvSource({"2100, 3", "3300, 3", "1500, 5", "2700, 5"})
+    void validatorRejoinsAtASnapshotWhenDownloadsAreSlowerThanTheClusterAndFewRoundsCanWait(
+            int outageMillis, int loadedCount) {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.snapshotInterval = 50;
+            script.validatorCount = 13;
+            script.maxUnitBytes = 65 << 10;
+            // 13 rounds of a busy creator's units.
+            script.tuning = new CoreTuning(true, 0, 128L << 20, 3_600_000);
+        });
+        cluster.stopValidator(0);
+        List<Integer> loadedPeers =
+                IntStream.rangeClosed(1, loadedCount).boxed().toList();
+        IntConsumer load = millis -> cluster.runByteLoad(millis, 340 * loadedCount, loadedPeers);
+        load.accept(outageMillis);
+        // Eight sources supply half of the cluster's rate, and a snapshot takes 8 rounds.
+        cluster.delayDeliveries(delivery -> switch (delivery.message()) {
+            case BlockReply reply -> 800L * reply.parts().size();
+            case SnapshotReply _ -> 400;
+            default -> 0;
+        });
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0 && delivery.message() instanceof FetchRequest);
+        cluster.startValidator(0);
+
+        load.accept(4000);
+
+        for (int sampleIndex = 0; sampleIndex < 10; sampleIndex++) {
+            load.accept(300);
+            assertThat(cluster.getStatus(0).lastSignedRound()).isGreaterThan(cluster.getReportedHeight());
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.nauset.lab.simulation.scripted;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.nauset.consensus.port.CoreTuning;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
@@ -17,6 +18,8 @@ final class ClusterScript {
     int gcDepth = 100;
     int snapshotInterval = 200;
     int maxPayloadBytes = 1024;
+    int maxUnitBytes = 512 << 10;
+    CoreTuning tuning = CoreTuning.DEFAULTS;
     int maxUnitInstructions = 2048;
     int sequenceWindow = 65_536;
     long laneCapacityBytes = 64 << 20;
@@ -36,7 +39,7 @@ final class ClusterScript {
         return new ProtocolParameters(
                 maxPayloadBytes,
                 64 << 10,
-                512 << 10,
+                maxUnitBytes,
                 512,
                 maxUnitInstructions,
                 "110",

@@ -77,7 +77,9 @@ final class ScriptedCluster {
                 script.delayModel,
                 script.laneCapacityBytes,
                 index -> new ValidatorOptions(
-                        CoreSettings.createDefaults(index, 0).withRoundIntervals(50, 50),
+                        CoreSettings.createDefaults(index, 0)
+                                .withTuning(script.tuning)
+                                .withRoundIntervals(50, 50),
                         script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
                         script.timingsByValidator.getOrDefault(index, script.timing),
                         (admitted, selected) -> admitted.isEmpty()

@@ -113,6 +113,8 @@ export class ValidatorConnection {
     timeoutMillis = DEFAULT_TIMEOUT_MILLIS,
   ): Promise<Receipt[]> {
     const envelope = this.credentials.signEnvelope(this.genesis.clusterId, cursor.sequence, payloads);
+    // The caller may reuse its arguments as soon as this call has returned its promise.
+    const payloadDigests = payloads.map((payload) => computeHash("payload", payload));
     const options = { deadline: Date.now() + timeoutMillis };
     const { path, requestSerialize, responseDeserialize } = getMethod<SubmitResponse>("Submit");
     const call = this.client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, this.metadata, options);
@@ -127,7 +129,7 @@ export class ValidatorConnection {
         });
       });
       call.write({ envelopes: [envelope] });
-      return await Promise.race([refusal, this.collectReceipts(batches, cursor, payloads)]);
+      return await Promise.race([refusal, this.collectReceipts(batches, { ...cursor }, payloadDigests)]);
     } finally {
       call.cancel();
       batches.cancel();
@@ -221,7 +223,7 @@ export class ValidatorConnection {
   private async collectReceipts(
     batches: AsyncIterable<ReceiptBatch>,
     cursor: GatewayCursor,
-    payloads: Uint8Array[],
+    payloadDigests: Buffer[],
   ): Promise<Receipt[]> {
     const receipts = new Map<number, Receipt>();
     let expectedOrdinal = cursor.ordinal;
@@ -232,15 +234,15 @@ export class ValidatorConnection {
         }
         expectedOrdinal++;
         const payloadIndex = Number(receipt.sequence - cursor.sequence);
-        const payload = payloads[payloadIndex];
-        if (payload === undefined || receipt.kind >= EntryKind.ENROLMENT) {
+        const payloadDigest = payloadDigests[payloadIndex];
+        if (payloadDigest === undefined || receipt.kind >= EntryKind.ENROLMENT) {
           continue;
         }
-        if (receipt.kind !== EntryKind.INSTRUCTION || !receipt.payloadDigest.equals(computeHash("payload", payload))) {
+        if (receipt.kind !== EntryKind.INSTRUCTION || !receipt.payloadDigest.equals(payloadDigest)) {
           throw new ConflictError(receipt);
         }
-        if (receipts.set(payloadIndex, receipt).size === payloads.length) {
-          return payloads.map((_payload, index) => receipts.get(index)!);
+        if (receipts.set(payloadIndex, receipt).size === payloadDigests.length) {
+          return payloadDigests.map((_digest, index) => receipts.get(index)!);
         }
       }
     }

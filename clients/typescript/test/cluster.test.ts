@@ -43,6 +43,23 @@ test("submits, retries elsewhere and reads the same entries from every validator
   }
 });
 
+test("confirms its payment although the caller reuses the arguments at once", OPTIONS, async (context) => {
+  const gateway = await openConnection(context, gatewayCredentials, 0);
+  const cursor = await gateway.getGatewayCursor();
+  const expectedSequence = cursor.sequence;
+  const buffer = Buffer.from("pay A 10");
+  const first = gateway.submitPayloads(cursor, [buffer]);
+  buffer.write("pay B 20");
+  assert.equal((await first)[0]!.sequence, expectedSequence);
+
+  const payloads = [buffer];
+  cursor.sequence++;
+  const second = gateway.submitPayloads(cursor, payloads);
+  cursor.sequence++;
+  payloads.length = 0;
+  assert.equal((await second)[0]!.sequence, expectedSequence + 1n);
+});
+
 test("reports a refused envelope and an unenrolled key", OPTIONS, async (context) => {
   const gateway = await openConnection(context, gatewayCredentials, 0);
   const oversizedPayload = Buffer.alloc(genesis.document.parameters.max_payload_bytes + 1);

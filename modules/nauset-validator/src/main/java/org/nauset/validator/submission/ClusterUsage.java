@@ -4,18 +4,21 @@ import java.util.Arrays;
 
 /**
  * Each member's recent rate of final entries in the whole cluster, in bytes per second. Every validator derives it from
- * the same certified blocks, so all agree on who exceeds its share without exchanging messages. Not thread-safe.
+ * the same certified blocks, so all agree on who exceeds its share without exchanging messages. Envelopes that add no
+ * entry still use units, so a member's rate counts as at least that of its envelopes in own units. Not thread-safe.
  */
 final class ClusterUsage {
     /** Several times the finality latency under overload; with less, the weights that follow the rates oscillate. */
     private static final double TIME_CONSTANT_SECONDS = 4;
 
     private final double[] memberRates;
+    private final double[] ownUnitRates;
     private double totalRate;
     private long updateMillis;
 
     ClusterUsage(int memberCount, long nowMillis) {
         memberRates = new double[memberCount];
+        ownUnitRates = new double[memberCount];
         updateMillis = nowMillis;
     }
 
@@ -25,6 +28,11 @@ final class ClusterUsage {
         Arrays.setAll(
                 memberRates, index -> memberRates[index] * decayFactor + bytesByMember[index] / TIME_CONSTANT_SECONDS);
         totalRate = Arrays.stream(memberRates).sum();
+        Arrays.setAll(ownUnitRates, index -> ownUnitRates[index] * decayFactor);
+    }
+
+    void recordOwnUnitBytes(int memberIndex, long sizeBytes) {
+        ownUnitRates[memberIndex] += sizeBytes / TIME_CONSTANT_SECONDS;
     }
 
     double getMeanRate() {
@@ -33,6 +41,6 @@ final class ClusterUsage {
 
     /** The member's rate divided by the mean of all members' rates; 0 in an idle cluster. */
     double computeRelativeRate(int memberIndex) {
-        return totalRate < 1 ? 0 : memberRates[memberIndex] / getMeanRate();
+        return totalRate < 1 ? 0 : Math.max(memberRates[memberIndex], ownUnitRates[memberIndex]) / getMeanRate();
     }
 }

@@ -24,7 +24,9 @@ final class HeldSubmissions {
         if (ancestry.isFinal(submission.envelope)) {
             return finalSubmissions.add(submission);
         }
-        UnitAncestry.Copy copy = submission.wasHeld ? null : ancestry.findCopy(submission.envelope);
+        // A block skips a validly signed copy that is out of order, and would then skip every successor in this unit.
+        boolean mustInclude = submission.wasHeld || submission.envelope.isOrdered();
+        UnitAncestry.Copy copy = mustInclude ? null : ancestry.findCopy(submission.envelope);
         if (copy == null) {
             return false;
         }

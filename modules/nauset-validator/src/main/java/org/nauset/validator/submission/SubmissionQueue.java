@@ -185,7 +185,9 @@ public final class SubmissionQueue implements EnvelopeQueue {
 
     @Override
     public void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes) {
-        completeSubmissions(removeInFlight(envelopes), outcomes);
+        List<Submission> submissions = removeInFlight(envelopes);
+        recordOwnUnit(submissions);
+        completeSubmissions(submissions, outcomes);
     }
 
     /** See {@link BacklogDetector}. */
@@ -302,6 +304,14 @@ public final class SubmissionQueue implements EnvelopeQueue {
             inFlight.put(envelopes, submissions);
         }
         return envelopes;
+    }
+
+    private synchronized void recordOwnUnit(List<Submission> submissions) {
+        for (Submission submission : submissions) {
+            for (Bytes payload : submission.envelope.getPayloads()) {
+                usage.recordOwnUnitBytes(submission.memberIndex, ENTRY_OVERHEAD_BYTES + payload.getLength());
+            }
+        }
     }
 
     private void completeSubmissions(List<Submission> submissions, List<EnvelopeOutcome> outcomes) {

@@ -75,6 +75,9 @@ final class ReceiptStreamTest {
         for (int index = 0; index < 8; index++) {
             expectOrdinals(index % 2 == 0 ? gateway : other, streams.get(index), 7L * index, 3L * blockCount);
         }
+        // Replay is charged to the members' shares of the CPU budget.
+        assertThat(fixture.server.getServiceCpuNanos(0)).isPositive();
+        assertThat(fixture.server.getServiceCpuNanos(2)).isZero();
     }
 
     @Test

@@ -9,12 +9,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
@@ -84,6 +88,7 @@ final class SubmissionQueueTest {
     @Test
     void reservesTheUnitsForTheOwnMember() {
         int capacity = submitEnvelopes(0, Integer.MAX_VALUE);
+        assertThat(capacity).isGreaterThanOrEqualTo(8 * UNIT_ENVELOPES);
         assertThat(submitEnvelopes(OWN_INDEX, Integer.MAX_VALUE)).isGreaterThan(capacity * 95 / 100);
         assertThat(queue.takeEnvelopes(ancestry))
                 .filteredOn(envelope -> TestEnvelopes.getMemberIndex(envelope) == OWN_INDEX)
@@ -172,6 +177,46 @@ final class SubmissionQueueTest {
 
         ancestry.copies.put(envelope, () -> true);
         assertThat(queue.takeEnvelopes(ancestry)).containsExactly(envelope);
+    }
+
+    @Test
+    void omitsNoOrderedEnvelopeWhoseSuccessorsDependOnIt() {
+        List<Envelope> ordered = LongStream.range(0, 3)
+                .mapToObj(sequence -> Envelope.createUnsigned(
+                        EntryKind.INSTRUCTION, true, Digest.ZERO, sequence, List.of(Bytes.EMPTY)))
+                .toList();
+        ordered.forEach(this::submitEnvelope);
+        // This copy precedes sequence number 0, so its block skips it.
+        ancestry.copies.put(ordered.get(1), () -> true);
+
+        assertThat(queue.takeEnvelopes(ancestry)).isEqualTo(ordered);
+    }
+
+    /** An envelope whose sequence numbers are final already also has the outcome FINAL. */
+    @ParameterizedTest
+    @EnumSource(names = {"OUT_OF_ORDER", "FINAL"})
+    void givesNoPriorityToAMemberWhoseEnvelopesAddNoEntry(EnvelopeOutcome floodOutcome) {
+        int ownCount = UNIT_ENVELOPES / 2;
+        List<Integer> acceptedCounts = new ArrayList<>();
+        for (int round = 0; round < 60; round++) {
+            submitEnvelopes(0, Integer.MAX_VALUE);
+            acceptedCounts.add(submitEnvelopes(OWN_INDEX, ownCount));
+            clock.advanceTime(80);
+            List<Envelope> unit = queue.takeEnvelopes(ancestry);
+            queue.completeEnvelopes(
+                    unit,
+                    unit.stream()
+                            .map(envelope ->
+                                    TestEnvelopes.getMemberIndex(envelope) == 0 ? floodOutcome : EnvelopeOutcome.FINAL)
+                            .toList());
+            queue.recordFinalEntries(unit.stream()
+                    .filter(envelope -> TestEnvelopes.getMemberIndex(envelope) == OWN_INDEX)
+                    .map(envelope -> TestEnvelopes.createEntry(
+                            envelope, envelope.getPayloads().getFirst()))
+                    .toList());
+        }
+        // The flood's first queue has the weight of an idle member.
+        assertThat(acceptedCounts.subList(20, 60)).containsOnly(ownCount);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,9 +25,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.LocalCluster;
+import org.nauset.cli.cluster.TestClusterOptions;
+import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.cli.cluster.ValidatorProcesses;
 import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.validator.peer.LoopbackPorts;
@@ -39,11 +43,12 @@ class ClusterProcessTest {
     Path directory;
 
     private ClusterLayout layout;
+    private int basePort;
 
     @BeforeEach
     void startCluster() throws Exception {
         layout = new ClusterLayout(directory.resolve("test cluster"));
-        int basePort = LoopbackPorts.reservePorts(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        basePort = LoopbackPorts.reservePorts(VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
         runCommand(
                         "cluster",
                         "init",
@@ -115,7 +120,29 @@ class ClusterProcessTest {
         checkEqualLinesOfTwoProcessesWithOneKey();
         checkReportAfterSigterm();
         checkReportAfterFailedWrite();
+        checkSetupMistake("unenrolled", layout.getGenesisFile(), "its member must enrol it first");
+        checkSetupMistake("foreign", writeOtherGenesisFile(), "another cluster's genesis file");
         checkRefusalReason();
+    }
+
+    /** Its validators have the addresses of the running ones. */
+    private Path writeOtherGenesisFile() throws IOException {
+        ClusterLayout otherLayout = new ClusterLayout(directory.resolve("other cluster"));
+        List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
+                VALIDATOR_COUNT, List.of(ValidatorAddresses.LOOPBACK_HOST), basePort);
+        TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(otherLayout.directory(), addresses, 1));
+        return otherLayout.getGenesisFile();
+    }
+
+    private void checkSetupMistake(String name, Path genesisFile, String expectedCause) throws Exception {
+        Path keyFile = directory.resolve(name + ".key");
+        SecretKeyFile.write(keyFile, new byte[32]);
+        Path configFile = directory.resolve(name + ".toml");
+        ConfigFile.write(configFile, Map.of("genesis_file", genesisFile, "member_index", 0, "key_file", keyFile));
+
+        CommandResult.runCommand(directory, "pay", "submit", "--config", configFile)
+                .assertFailure(expectedCause);
+        runCommand("tail", "--from=0", "--config", configFile).assertFailure(expectedCause);
     }
 
     private void checkEqualLinesOfTwoProcessesWithOneKey() throws Exception {
@@ -180,9 +207,12 @@ class ClusterProcessTest {
 
     private void checkRefusalReason() throws Exception {
         runClusterCommand("stop").assertSuccess();
+        // Above twice the free space, the disk would count as full, and the validators would stop signing.
+        long minFreeBytes = Files.getFileStore(directory).getUsableSpace() * 7 / 5;
         for (int validatorIndex = 0; validatorIndex < VALIDATOR_COUNT; validatorIndex++) {
             Path configFile = layout.getValidatorConfigFile(validatorIndex);
-            Files.writeString(configFile, "min_free_disk_bytes = 1000000000000000\n" + Files.readString(configFile));
+            Files.writeString(
+                    configFile, "min_free_disk_bytes = " + minFreeBytes + "\n" + Files.readString(configFile));
             startValidator(validatorIndex);
         }
         while (!runReaderCommand("status", "--validator=0").output().contains("\"phase\":\"active\"")) {

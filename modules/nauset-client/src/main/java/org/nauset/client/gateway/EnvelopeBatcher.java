@@ -52,6 +52,7 @@ final class EnvelopeBatcher {
             closeBatch();
         }
         batch.add(instruction);
+        instruction.isPayloadSigned = true;
         batchBytes += sizeBytes;
     }
 

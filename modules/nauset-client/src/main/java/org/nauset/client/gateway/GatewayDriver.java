@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * CHECKING -> RUNNING     the lookup of a new instruction's number finds no receipt
  * </pre>
  *
- * No number that the gateway assigns is signed before RUNNING, so its receipt until then is certainly another process's.
+ * No payload under a number that the gateway assigns is signed before RUNNING, so its receipt until then is certainly another process's.
  */
 final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayDriver.class);
@@ -73,6 +73,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     /** Bounded by the in-flight limit. Guarded by this; non-empty only while a flush is scheduled. */
     private List<Request> requests = new ArrayList<>();
 
+    private volatile Runnable shutdownHandlerRemoval = () -> {};
     private volatile long nextFlushMillis;
     private volatile RouterStatistics routerStatistics;
     private State state = State.CONNECTING;
@@ -107,7 +108,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         stallReportMillis = startMillis;
         batcher = new EnvelopeBatcher(gatewayId, settings, ports.getGenesis().parameters());
         inFlightLimit = new InFlightLimit(ports.getGenesis().parameters(), startMillis);
-        errors = new ErrorTally(ports.getGenesis());
+        errors = new ErrorTally(ports.getGenesis(), ports::getMillis);
         lookups = new ReceiptLookups(ports, this);
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
         long streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + (hasEnrolment() ? 1 : 0);
@@ -116,6 +117,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     }
 
     void start() {
+        shutdownHandlerRemoval = ports.addShutdownHandler(this::handleShutdown);
         scheduleTask(0, this::handleEvent);
     }
 
@@ -138,6 +140,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         table.close(reason).forEach(instruction -> instruction.outcome.completeExceptionally(reason));
         table.signalCapacity();
         connectionFuture.completeExceptionally(reason);
+        shutdownHandlerRemoval.run();
         scheduleTask(0, () -> {
             router.close();
             lookups.close();
@@ -159,7 +162,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     }
 
     @Override
-    public void handleStatus(@Nullable GatewayStatus status) {
+    public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
+        errors.recordAuthentication(validatorIndex);
         if (state != State.CONNECTING) {
             return;
         }
@@ -226,7 +230,13 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         if (instruction != null) {
             completeInstruction(instruction, receipt);
         }
-        handleEvent();
+        // A final number's cancellation has no effect, but its timeout makes the router leave a withholding source.
+        heldRequests.stream()
+                .map(Request::instruction)
+                .filter(held -> held.sequence == leaf.sequence() && !held.outcome.isDone())
+                .findFirst()
+                .ifPresent(this::addCancellation);
+        signRequests(List.of());
     }
 
     @Override
@@ -279,7 +289,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                 lookups.addSequence(instruction.sequence);
             }
             if (request.isCancellation()) {
-                batcher.addCancellation(instruction, envelope -> releaseEnvelope(envelope, null));
+                addCancellation(instruction);
             } else {
                 batcher.addInstruction(instruction);
             }
@@ -291,6 +301,10 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                     closeAfterFailure("signing or sending failed", failure);
                     return null;
                 });
+    }
+
+    private void addCancellation(PendingInstruction instruction) {
+        batcher.addCancellation(instruction, envelope -> releaseEnvelope(envelope, null));
     }
 
     private void routeEnvelopes(List<PendingEnvelope> envelopes, List<Envelope> signedEnvelopes) {
@@ -369,8 +383,12 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         try {
             ports.scheduleTask(delayMillis, task);
         } catch (RejectedExecutionException exception) {
-            close(new ClientException(ErrorCode.UNAVAILABLE, "the gateway's ClientContext is closed"));
+            handleShutdown();
         }
+    }
+
+    private void handleShutdown() {
+        close(new ClientException(ErrorCode.UNAVAILABLE, "the gateway's ClientContext is closed"));
     }
 
     private boolean hasEnrolment() {

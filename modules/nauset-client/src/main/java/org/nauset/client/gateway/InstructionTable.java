@@ -158,7 +158,11 @@ final class InstructionTable {
 
     private void checkCapacity(long sequence) {
         checkOpen();
-        if (!hasCapacity(sequence)) {
+        // Every open instruction may be waiting for a lower number, so refusing that one could last for ever.
+        boolean mayFillGap = sequence < getLowestSequence(sequence)
+                && instructions.size() < 2 * maxLimit
+                && inFlightBytes < 2 * MAX_IN_FLIGHT_BYTES;
+        if (!mayFillGap && !hasCapacity(sequence)) {
             refusedCount++;
             throw new ClientException(ApiErrors.createError(
                     ErrorCode.OVERLOADED,

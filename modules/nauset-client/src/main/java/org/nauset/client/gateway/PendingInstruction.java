@@ -21,6 +21,8 @@ final class PendingInstruction {
     /** The envelope that is resent for it: its cancellation, once there is one. */
     EnvelopeBatcher.@Nullable PendingEnvelope envelope;
 
+    boolean isPayloadSigned;
+
     PendingInstruction(long sequence, @Nullable Bytes payload, boolean isSupplied, boolean needsLookup) {
         this.sequence = sequence;
         this.payload = payload;
@@ -44,7 +46,7 @@ final class PendingInstruction {
                     leaf.kind() == EntryKind.CANCELLATION ? Outcome.Status.CANCELLED : Outcome.Status.REVOKED, receipt);
         }
         // An equal payload under a number that this gateway has assigned but not signed is another process's payment.
-        boolean isOwn = (isSupplied || envelope != null)
+        boolean isOwn = (isSupplied || isPayloadSigned)
                 && (payload == null || EntryLeaf.computePayloadDigest(payload).equals(leaf.payloadDigest()));
         return new Outcome(isOwn ? Outcome.Status.FINAL : Outcome.Status.CONFLICT, receipt);
     }

@@ -178,6 +178,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         if (rejectPruned(responses, leaf -> leaf.ordinal() == request.getFromOrdinal())) {
             return;
         }
+        if (findCaller().isRevoked && request.getFromOrdinal() >= findCaller().nextOrdinal) {
+            responses.onCompleted();
+            return;
+        }
         List<Receipt> receipts = findCaller().receipts;
         AtomicLong nextOrdinal = new AtomicLong(request.getFromOrdinal() + (behavior == Behavior.SKIP_FIRST ? 1 : 0));
         addStream(responses, () -> {

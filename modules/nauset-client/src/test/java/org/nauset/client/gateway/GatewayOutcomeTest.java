@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -16,9 +17,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
+import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.member.MemberClient;
 import org.nauset.protocol.api.CallerRole;
@@ -165,6 +169,96 @@ class GatewayOutcomeTest {
 
         try (Gateway gateway = openEnrolledGateway(credentials, GatewayStart.FIRST_USE)) {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 2));
+        }
+    }
+
+    @Test
+    void reportsAPrunedReceiptOnlyOnceNoValidatorRetainsIt() {
+        submitAndPrune(0);
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getGatewayCredentials(0))) {
+            assertThatThrownBy(() -> client.findReceipt(0)).hasMessageStartingWith("PRUNED");
+            assertThat(client.findReceipt(1)).isEmpty();
+
+            cluster.getValidator(3).setFirstRetainedPosition(0);
+            assertThat(client.findReceipt(0).orElseThrow().leaf().position()).isZero();
+
+            cluster.getValidator(3).setBehavior(Behavior.LOW_HINT);
+            assertThatThrownBy(() -> client.findReceipt(0)).hasMessageStartingWith("PRUNED");
+        }
+    }
+
+    @Test
+    void reportsAPrunedStartAlthoughOneValidatorWithholdsItsAnswer() {
+        submitAndPrune(0);
+        cluster.getValidator(0).setFirstRetainedPosition(0);
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+        Gateway gateway = cluster.openGateway(
+                0, GatewaySettings.DEFAULTS, new GatewayStart(0, 1, Map.of(), Set.of()), receipt -> {});
+
+        assertThatThrownBy(() -> FakeCluster.waitForOutcome(gateway.submit(Bytes.EMPTY)))
+                .hasMessageStartingWith("PRUNED");
+    }
+
+    @Test
+    void reportsAUsedNumberAlthoughItsValidatorWithholdsReceipts() {
+        try (Gateway earlier = cluster.openGateway(0)) {
+            FakeCluster.assertAllFinal(FakeCluster.submitPayloads(earlier, 0, 1));
+        }
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+
+        Submission submission = cluster.openGateway(0).submit(FakeCluster.createPayload(0));
+
+        assertThat(FakeCluster.waitForOutcome(submission).status()).isEqualTo(Outcome.Status.CONFLICT);
+        assertThat(cluster.getLedger().getEntries()).hasSize(1);
+    }
+
+    @Test
+    void reportsARevocationWhoseReceiptAnEarlierProcessAcknowledged() {
+        Credentials credentials = enrolKey();
+        new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
+                .revokeClient(credentials.getCaller().toIdentity(), FakeCluster.TIMEOUT);
+
+        // Sequence numbers 0 and 1 ended as REVOKED.
+        try (Gateway gateway = openEnrolledGateway(credentials, new GatewayStart(2, 2, Map.of(), Set.of()))) {
+            assertThatThrownBy(() -> FakeCluster.waitForOutcome(gateway.submit(Bytes.EMPTY)))
+                    .hasMessageStartingWith("REVOKED");
+        }
+    }
+
+    @Test
+    void acceptsAtItsLimitTheNumberThatAllOthersWaitFor() {
+        GatewaySettings settings = GatewaySettings.DEFAULTS.withOrdered(true).withMaxInFlightInstructions(2);
+        Gateway gateway = cluster.openGateway(0, settings, GatewayStart.FIRST_USE, receipt -> {});
+        Submission second = gateway.submit(1, Bytes.EMPTY);
+        Submission third = gateway.submit(2, Bytes.EMPTY);
+        assertThatThrownBy(() -> gateway.submit(3, Bytes.EMPTY)).hasMessageStartingWith("OVERLOADED");
+
+        FakeCluster.assertAllFinal(List.of(gateway.submit(0, Bytes.EMPTY), second, third));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CENSOR", "SILENT"})
+    void failsOpenOutcomesWhenTheContextIsClosedFirst(Behavior behavior) {
+        cluster.getValidators().forEach(validator -> validator.setBehavior(behavior));
+        Gateway gateway = cluster.openGateway(0);
+        Submission submission = gateway.submit(Bytes.EMPTY);
+        gateway.waitForConnection().join();
+
+        cluster.getContext().close();
+
+        assertThatThrownBy(() -> FakeCluster.waitForOutcome(submission))
+                .hasMessageContaining("ClientContext is closed");
+    }
+
+    @Test
+    void failsAQueryOnAClosedContext() {
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getGatewayCredentials(0))) {
+            cluster.getContext().close();
+
+            assertThat(CompletableFuture.supplyAsync(() -> client.getStatus(0)))
+                    .failsWithin(FakeCluster.TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("UNAVAILABLE: the ClientContext is closed");
         }
     }
 

@@ -117,6 +117,31 @@ class EntryReaderTest {
     }
 
     @Test
+    void reportsAPrunedPositionAlthoughOneValidatorWithholdsItsAnswer() {
+        cluster.getValidators().subList(1, 4).forEach(validator -> validator.setFirstRetainedPosition(10));
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+        }
+    }
+
+    /** A validator with a new disk knows no enrolled key until it has caught up. */
+    @Test
+    void keepsWaitingWhileValidatorsLoseTheirRegistriesInTurn() {
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            readEntries(reader, 20);
+            for (FakeValidator validator : cluster.getValidators()) {
+                FakeCluster.waitUntil(() -> reader.getStatistics().connectionCount() == 4);
+                validator.setBehavior(Behavior.FALSE_NOT_ENROLLED);
+                FakeCluster.waitUntil(() -> reader.getStatistics().connectionCount() == 3);
+                validator.setBehavior(Behavior.HONEST);
+            }
+
+            assertThat(reader.readBlock(Duration.ZERO)).isNull();
+        }
+    }
+
+    @Test
     void throwsAfterItIsClosed() {
         EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0);
         readEntries(reader, 1);

@@ -24,6 +24,11 @@ public interface GatewayPorts {
     /** Thread-safe. */
     void scheduleTask(long delayMillis, Runnable task);
 
+    /** Runs handler, on any thread, once scheduled tasks can no longer run. The result removes it. Thread-safe. */
+    default Runnable addShutdownHandler(Runnable handler) {
+        return () -> {};
+    }
+
     RandomGenerator getRandom();
 
     GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener);

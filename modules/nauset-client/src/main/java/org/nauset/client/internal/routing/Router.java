@@ -21,7 +21,7 @@ public final class Router {
         void handleConnected();
 
         /** @param status an unverified hint, or null if the validator has given none */
-        void handleStatus(@Nullable GatewayStatus status);
+        void handleStatus(int validatorIndex, @Nullable GatewayStatus status);
 
         /** Gets each receipt once, in ordinal order. */
         void handleReceipt(Receipt receipt);
@@ -298,7 +298,7 @@ public final class Router {
             }
             hasHadReadyLink = true;
             selector.recordStatus(link, status != null, nowMillis);
-            listener.handleStatus(status);
+            listener.handleStatus(link.validatorIndex, status);
             listener.handleEvent();
         }
 

@@ -25,10 +25,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.nauset.client.ClientException;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
 
@@ -80,6 +82,9 @@ public final class ClientRuntime implements AutoCloseable {
 
     /** Does not block. All of the channel's I/O and callbacks run on eventLoop. */
     public ManagedChannel openChannel(int validatorIndex, EventLoop eventLoop) {
+        if (eventLoop.isShuttingDown()) {
+            throw new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
+        }
         NetworkAddress address = addresses.get(validatorIndex);
         NettyChannelBuilder builder = InetAddresses.isInetAddress(address.host())
                 ? NettyChannelBuilder.forAddress(address.resolveAddress())

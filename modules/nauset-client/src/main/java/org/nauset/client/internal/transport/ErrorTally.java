@@ -1,7 +1,10 @@
 package org.nauset.client.internal.transport;
 
+import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.protocol.genesis.Genesis;
@@ -9,15 +12,44 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** The last error of each validator. One validator's error may be a lie; f + 1 equal codes include an honest one. */
 public final class ErrorTally {
+    /** Enough to ask 150 validators in turn. Older errors belong to another incident. */
+    private static final long ERROR_LIFETIME_MILLIS = 300_000;
+
+    /** After a quorum has failed, the time for one more validator to answer. The remaining ones may all be faulty. */
+    private static final long ANSWER_TIMEOUT_MILLIS = 10_000;
+
+    private record Failure(ClientException error, long timeMillis) {}
+
     private final Genesis genesis;
-    private final Map<Integer, ClientException> errors = new LinkedHashMap<>();
+    private final LongSupplier clockMillis;
+    private final Map<Integer, Failure> failures = new LinkedHashMap<>();
+    private final Map<Integer, ClientException> errors = Maps.transformValues(failures, Failure::error);
+    /** When the set of failed validators last grew. */
+    private long growthMillis;
 
     public ErrorTally(Genesis genesis) {
+        this(genesis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    }
+
+    public ErrorTally(Genesis genesis, LongSupplier clockMillis) {
         this.genesis = genesis;
+        this.clockMillis = clockMillis;
     }
 
     public void addError(int validatorIndex, ClientException error) {
-        errors.put(validatorIndex, error);
+        long nowMillis = clockMillis.getAsLong();
+        failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > ERROR_LIFETIME_MILLIS);
+        if (failures.put(validatorIndex, new Failure(error, nowMillis)) == null) {
+            growthMillis = nowMillis;
+        }
+    }
+
+    /** The validator has accepted the key, as one with a new disk does once it has caught up. */
+    public void recordAuthentication(int validatorIndex) {
+        ClientException error = errors.get(validatorIndex);
+        if (error != null && error.getCode() == ErrorCode.NOT_ENROLLED) {
+            failures.remove(validatorIndex);
+        }
     }
 
     /** Whether an honest validator is among those whose last error has this code. */
@@ -26,16 +58,18 @@ public final class ErrorTally {
     }
 
     public void clear() {
-        errors.clear();
+        failures.clear();
     }
 
     /**
      * Returns an error that makes further attempts pointless, or null. A validator that lags or retains little honestly
-     * reports NOT_ENROLLED or PRUNED, so those count only after every validator has failed. A quorum
+     * reports NOT_ENROLLED or PRUNED, so those count only after every validator has failed or timed out. A quorum
      * includes an honest signer of every enrolment's block, so it suffices for NOT_ENROLLED.
      */
     public @Nullable ClientException findConclusiveError() {
-        boolean hasTriedAll = errors.size() == genesis.getValidatorCount();
+        boolean hasTriedAll = errors.size() == genesis.getValidatorCount()
+                || (errors.size() >= genesis.getQuorumSize()
+                        && clockMillis.getAsLong() - growthMillis >= ANSWER_TIMEOUT_MILLIS);
         boolean isUnknownToQuorum = countErrors(ErrorCode.NOT_ENROLLED) >= genesis.getQuorumSize();
         for (ClientException error : errors.values()) {
             ErrorCode code = error.getCode();

@@ -1,6 +1,7 @@
 package org.nauset.client.internal.transport;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FutureListener;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,6 +64,14 @@ public final class NetworkGatewayPorts implements GatewayPorts {
         } else {
             eventLoop.execute(task);
         }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Both calls return the termination future itself.
+    public Runnable addShutdownHandler(Runnable handler) {
+        FutureListener<Object> listener = termination -> handler.run();
+        eventLoop.terminationFuture().addListener(listener);
+        return () -> eventLoop.terminationFuture().removeListener(listener);
     }
 
     @Override

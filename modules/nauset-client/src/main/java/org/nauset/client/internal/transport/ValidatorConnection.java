@@ -58,7 +58,8 @@ public final class ValidatorConnection implements AutoCloseable {
     /**
      * Starts a streaming call, and requests its first message; the caller requests each further one.
      *
-     * @param endHandler receives the call's error; an end with status OK has the code UNAVAILABLE
+     * @param endHandler receives the call's error; an end with status OK has the code REVOKED for a receipt
+     *     stream, and otherwise UNAVAILABLE
      */
     public <Q, R> ClientCall<Q, R> startStream(
             MethodDescriptor<Q, R> method, Consumer<R> messageHandler, Consumer<ClientException> endHandler) {
@@ -153,7 +154,10 @@ public final class ValidatorConnection implements AutoCloseable {
         }
     }
 
-    private static ApiError readError(Status status, Metadata trailers) {
+    private static ApiError readError(MethodDescriptor<?, ?> method, Status status, Metadata trailers) {
+        if (status.isOk() && method.equals(NausetGrpc.getWatchReceiptsMethod())) {
+            return ApiErrors.createError(ErrorCode.REVOKED, "the gateway is revoked, and has no further receipt");
+        }
         Throwable cause = status.getCause();
         if (cause != null && Throwables.getRootCause(cause) instanceof CertificateException rejection) {
             return ApiErrors.createError(ErrorCode.BAD_SIGNATURE, String.valueOf(rejection.getMessage()));
@@ -190,8 +194,8 @@ public final class ValidatorConnection implements AutoCloseable {
                     public void onClose(Status status, Metadata trailers) {
                         hasEnded.set(true);
                         openCalls.remove(call);
-                        endHandler.accept(
-                                ClientException.createForValidator(validatorIndex, readError(status, trailers)));
+                        endHandler.accept(ClientException.createForValidator(
+                                validatorIndex, readError(method, status, trailers)));
                     }
                 },
                 headers);

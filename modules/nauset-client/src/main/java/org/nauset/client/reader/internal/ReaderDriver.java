@@ -179,6 +179,7 @@ public final class ReaderDriver implements AutoCloseable {
         int validatorIndex = connection.getValidatorIndex();
         try {
             ValidatorStatus status = ClientException.joinCall(reply);
+            errors.recordAuthentication(validatorIndex);
             if (status.getCheckpoint().isEmpty()) {
                 selector.handleStatus(validatorIndex, 0, getNowMillis());
             } else {

@@ -1,0 +1,110 @@
+package org.nauset.client.fake;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.grpc.GatewayStatus;
+
+/** Sixteen validators in simulated time that answer status calls and order nothing. */
+public final class StalledClusterPorts implements GatewayPorts {
+    private int connectionCount;
+
+    private final Random random = new Random(1);
+    private final Genesis genesis = DealtCluster.dealLocalCluster(16, 1, random).genesis();
+    private final ListMultimap<Long, Runnable> tasksByMillis = ArrayListMultimap.create();
+    private long nowMillis;
+
+    public int getConnectionCount() {
+        return connectionCount;
+    }
+
+    public void runUntil(long endMillis) {
+        for (; nowMillis < endMillis; nowMillis++) {
+            tasksByMillis.removeAll(nowMillis).forEach(Runnable::run);
+        }
+    }
+
+    @Override
+    public Genesis getGenesis() {
+        return genesis;
+    }
+
+    @Override
+    public ClientIdentity getIdentity() {
+        return genesis.initialClients().get(0);
+    }
+
+    @Override
+    public ValidatorDirectory getDirectory() {
+        return new ValidatorDirectory(genesis.getValidatorCount(), List.of());
+    }
+
+    @Override
+    public long getMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public void scheduleTask(long delayMillis, Runnable task) {
+        tasksByMillis.put(nowMillis + Math.max(1, delayMillis), task);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
+        return CompletableFuture.completedFuture(unsignedEnvelopes);
+    }
+
+    @Override
+    public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
+        connectionCount++;
+        return new GatewayConnection() {
+            private boolean isClosed;
+
+            @Override
+            public void requestStatus() {
+                scheduleTask(1, () -> {
+                    if (!isClosed) {
+                        listener.handleStatus(GatewayStatus.getDefaultInstance());
+                    }
+                });
+            }
+
+            @Override
+            public void sendEnvelopes(List<Envelope> envelopes) {}
+
+            @Override
+            public void startReceipts(long fromOrdinal) {}
+
+            @Override
+            public void stopReceipts() {}
+
+            @Override
+            public void requestReceipt(
+                    long sequence, Consumer<Receipt> receiptHandler, Consumer<ClientException> errorHandler) {}
+
+            @Override
+            public void close() {
+                isClosed = true;
+                connectionCount--;
+            }
+        };
+    }
+}

@@ -1,0 +1,45 @@
+package org.nauset.client.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.nauset.client.fake.StalledClusterPorts;
+import org.nauset.client.internal.routing.Router;
+
+/** The cluster orders 1,000 instructions per second, and no validator reports a backlog. Times are simulated. */
+class InFlightLimitTest {
+    private final StalledClusterPorts ports = new StalledClusterPorts();
+    private final Router router = new Router(ports, false, 0, null);
+    private final InFlightLimit limit = new InFlightLimit(ports.getGenesis().parameters(), 0);
+    private long nowMillis;
+    private int inFlightCount;
+    private long refusedCount;
+
+    @Test
+    void limitsALastingOverloadToThreeSecondsOfReceiptsAndRecovers() {
+        offerLoad(3, 4000);
+        assertThat(refusedCount).isZero();
+        offerLoad(3, 2000);
+        assertThat(refusedCount).isPositive();
+        offerLoad(3, 10_000);
+        assertThat(inFlightCount).isBetween(2500, 3001);
+
+        offerLoad(0, 12_000);
+        long earlierRefusedCount = refusedCount;
+        offerLoad(20_000, 1);
+        assertThat(refusedCount).isEqualTo(earlierRefusedCount);
+    }
+
+    private void offerLoad(int countPerMillisecond, int durationMillis) {
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
+            if (inFlightCount > 0) {
+                inFlightCount--;
+                limit.recordOutcome(nowMillis);
+            }
+            int freeCount = limit.computeLimit(inFlightCount, refusedCount, router, nowMillis) - inFlightCount;
+            int acceptedCount = Math.max(0, Math.min(countPerMillisecond, freeCount));
+            inFlightCount += acceptedCount;
+            refusedCount += countPerMillisecond - acceptedCount;
+        }
+    }
+}

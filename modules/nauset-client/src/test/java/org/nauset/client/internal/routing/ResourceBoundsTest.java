@@ -1,0 +1,54 @@
+package org.nauset.client.internal.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.nauset.client.fake.StalledClusterPorts;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
+import org.nauset.protocol.encoding.Bytes;
+
+/** The bounds on one gateway's backlog and connections. */
+class ResourceBoundsTest {
+    private final StalledClusterPorts ports = new StalledClusterPorts();
+
+    @Test
+    void refusesOnlyAfterTenSecondsWithoutAReceiptAndKeepsFewConnections() {
+        try (Gateway gateway = Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {})) {
+            // The idle minute before the first instruction does not count.
+            for (long timeMillis = 60_000; timeMillis <= 70_000; timeMillis += 100) {
+                ports.runUntil(timeMillis);
+                gateway.submit(Bytes.EMPTY);
+            }
+            ports.runUntil(72_100);
+
+            assertThatThrownBy(() -> gateway.submit(Bytes.EMPTY)).hasMessageStartingWith("OVERLOADED");
+            assertThat(gateway.waitForCapacity()).isNotDone();
+            assertThat(gateway.getStatistics().inFlightLimit()).isEqualTo(4);
+            assertThat(gateway.getStatistics().inFlightCount()).isEqualTo(101);
+            // Seven links, and one connection for receipt lookups.
+            assertThat(ports.getConnectionCount()).isEqualTo(8);
+        }
+    }
+
+    @Test
+    void addsLinksWhileBusyAndClosesThemWhenIdle() {
+        LinkPool pool = new LinkPool(ports, 1 << 20, link -> new GatewayConnection.Listener() {}, link -> {});
+
+        maintainLinks(pool, 2000, 10_000);
+        assertThat(ports.getConnectionCount()).isEqualTo(11);
+
+        maintainLinks(pool, 0, 70_000);
+        assertThat(ports.getConnectionCount()).isEqualTo(7);
+    }
+
+    /** An idle gateway has no event, so only the pool's own timer calls it. */
+    private void maintainLinks(LinkPool pool, long envelopesPerSecond, long endMillis) {
+        while (ports.getMillis() < endMillis) {
+            long dueMillis = pool.maintainLinks(LinkPool.Demand.NONE, envelopesPerSecond, 0, 1000, ports.getMillis());
+            ports.runUntil(Math.min(dueMillis, endMillis));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package org.nauset.client.internal.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.nauset.client.ClientException;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** Seven validators, so f is 2 and a quorum is 5. Times are simulated. */
+class ErrorTallyTest {
+    private long nowMillis;
+    private final ErrorTally errors =
+            new ErrorTally(DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis(), () -> nowMillis);
+
+    @Test
+    void concludesNothingFromOneDiskReplacementPerHour() {
+        for (int validatorIndex = 0; validatorIndex < 7; validatorIndex++) {
+            addErrors(ErrorCode.NOT_ENROLLED, validatorIndex);
+            nowMillis += 3_600_000;
+            assertThat(errors.findConclusiveError()).isNull();
+        }
+    }
+
+    @Test
+    void concludesPrunedOnlyAfterAQuorumAndATimeoutSinceTheLastNewAnswer() {
+        addErrors(ErrorCode.PRUNED, 0, 1, 2, 3);
+        nowMillis += 60_000;
+        assertThat(errors.findConclusiveError()).isNull();
+
+        for (int validatorIndex = 4; validatorIndex < 6; validatorIndex++) {
+            addErrors(ErrorCode.PRUNED, validatorIndex);
+            nowMillis += 9_999;
+            assertThat(errors.findConclusiveError()).isNull();
+        }
+
+        addErrors(ErrorCode.PRUNED, 0);
+        nowMillis++;
+        assertThat(errors.findConclusiveError()).hasMessageStartingWith("PRUNED");
+    }
+
+    private void addErrors(ErrorCode code, int... validatorIndexes) {
+        IntStream.of(validatorIndexes).forEach(index -> errors.addError(index, new ClientException(code, "test")));
+    }
+}

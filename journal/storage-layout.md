@@ -28,7 +28,8 @@ sector in the damaged record.
 - Every start seals the last segment and opens a new one. This leaves short segments but needs no code to resume one.
 - Snapshots are files, because 1 MB every 200 blocks would accumulate in the log. Only a snapshot that stored blocks cannot
   reproduce holds back later writes.
-- Repair drops a whole segment. Salvaging records would save at most 128 MiB of backfill.
+- Repair dropped a whole segment, since salvaging records seemed to save only 128 MiB of backfill. That was
+  [wrong](archive-and-repair.md): one flipped bit on each validator then lost the segment everywhere.
 
 ## Indexes
 

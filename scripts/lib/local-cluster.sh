@@ -1,4 +1,5 @@
 # A local cluster in a temporary working directory. The caller sets nauset, and config_pattern with %d for the index.
+: "${nauset:?}" "${config_pattern:?}"
 
 base_port=${BASE_PORT:-17200}
 validator_pids=()
@@ -35,4 +36,4 @@ is_ready() {
   curl --silent --fail --output /dev/null "http://127.0.0.1:$((base_port + 3 * $1 + 2))/readyz"
 }
 
-cd "$work_directory"
+cd "$work_directory" || exit

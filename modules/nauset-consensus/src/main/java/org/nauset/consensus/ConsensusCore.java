@@ -1,5 +1,6 @@
 package org.nauset.consensus;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -102,6 +103,9 @@ public final class ConsensusCore {
     private final AlertCertificates certificates;
     private final AlertSender alertSender;
     private final AlertSigner alertSigner;
+    /** The signers of an invalid beacon, checkpoint or alert share. */
+    private final BitSet shareOffenders = new BitSet();
+
     private final Beacon beacon;
     private final Orderer orderer;
     private final EnvelopeVerification verification;
@@ -134,17 +138,17 @@ public final class ConsensusCore {
                 new UnitAdmission(genesis.parameters(), graph, pendingUnits, resolver, ports, new AdmissionListener());
         forks = new ForkRegistry(settings.validatorIndex(), ports);
         certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
-        alertSender = new AlertSender(context, graph, forks, certificates);
+        alertSender = new AlertSender(context, graph, forks, certificates, shareOffenders);
         alertSigner = new AlertSigner(context, graph, forks);
 
         deliveries = new DeliveryTracker(context);
         fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks::isMuted, deliveries);
         fetchServer = new FetchServer(context, graph, alertSender, certificates);
-        beacon = new Beacon(cluster, ports.tasks());
+        beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
         orderer = new Orderer(validatorCount, genesis.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
         verification = new EnvelopeVerification(
                 genesis, settings, graph, state.getLedger().getRegistry(), context.outbox(), ports);
-        chain = new BlockChain(context, state, graph, verification, new ChainListener());
+        chain = new BlockChain(context, state, graph, verification, shareOffenders, new ChainListener());
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
         load = new LoadEstimator(genesis, settings, context.getNowMillis());

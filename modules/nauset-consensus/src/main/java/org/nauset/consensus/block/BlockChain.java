@@ -1,6 +1,7 @@
 package org.nauset.consensus.block;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ public final class BlockChain {
             ReplicatedState state,
             UnitGraph graph,
             EnvelopeVerification verification,
+            BitSet shareOffenders,
             Listener listener) {
         ProtocolParameters parameters = context.cluster().getParameters();
         snapshotInterval = parameters.snapshotInterval();
@@ -87,7 +89,12 @@ public final class BlockChain {
         ports = context.ports();
         executor = new BatchExecutor(context.getOwnIndex(), parameters, state.getLedger(), graph, verification);
         checkpoints = new CheckpointExchange(
-                context.cluster(), context.settings(), context.keys().checkpointShareKey(), context.outbox(), ports);
+                context.cluster(),
+                context.settings(),
+                context.keys().checkpointShareKey(),
+                context.outbox(),
+                ports,
+                shareOffenders);
         certifiedTip = new Tip(0, context.cluster().getSigningContext().clusterId(), 0);
         builtTip = certifiedTip;
         certifiedMillis = ports.clock().getMonotonicMillis();

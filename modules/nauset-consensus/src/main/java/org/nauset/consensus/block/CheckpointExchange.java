@@ -1,5 +1,6 @@
 package org.nauset.consensus.block;
 
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -63,13 +64,19 @@ final class CheckpointExchange {
     private final SlotTable<EarlyShare> earlyShares;
 
     CheckpointExchange(
-            ClusterContext cluster, CoreSettings settings, SigningKey shareKey, PeerOutbox outbox, CorePorts ports) {
+            ClusterContext cluster,
+            CoreSettings settings,
+            SigningKey shareKey,
+            PeerOutbox outbox,
+            CorePorts ports,
+            BitSet shareOffenders) {
         this.cluster = cluster;
         this.settings = settings;
         this.shareKey = shareKey;
         this.outbox = outbox;
         this.ports = ports;
-        combiner = new ShareCombiner(cluster.getCheckpointThresholdKey(), cluster.getSchemes(), ports.tasks());
+        combiner = new ShareCombiner(
+                cluster.getCheckpointThresholdKey(), cluster.getSchemes(), ports.tasks(), shareOffenders);
         earlyShares = new SlotTable<>(cluster.getValidatorCount());
     }
 

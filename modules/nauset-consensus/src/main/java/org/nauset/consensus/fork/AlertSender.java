@@ -50,7 +50,12 @@ public final class AlertSender {
     private final List<AlertCertificate> newCertificates = new ArrayList<>();
     private long nextAlertMillis = Long.MIN_VALUE;
 
-    public AlertSender(CoreContext context, UnitGraph graph, ForkRegistry forks, AlertCertificates certificates) {
+    public AlertSender(
+            CoreContext context,
+            UnitGraph graph,
+            ForkRegistry forks,
+            AlertCertificates certificates,
+            BitSet shareOffenders) {
         this.context = context;
         this.graph = graph;
         this.forks = forks;
@@ -58,7 +63,8 @@ public final class AlertSender {
         combiner = new ShareCombiner(
                 context.cluster().getCheckpointThresholdKey(),
                 context.cluster().getSchemes(),
-                context.ports().tasks());
+                context.ports().tasks(),
+                shareOffenders);
     }
 
     /** An empty value is a deleted record. */

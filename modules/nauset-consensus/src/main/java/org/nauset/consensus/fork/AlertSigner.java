@@ -118,7 +118,7 @@ public final class AlertSigner {
         context.ports()
                 .tasks()
                 .runTask(
-                        TaskRunner.Priority.VERIFICATION,
+                        TaskRunner.Priority.CRITICAL,
                         () -> Bytes.wrap(context.keys().checkpointShareKey().sign(message)),
                         share -> {
                             shares.put(digest, share);

@@ -1,5 +1,6 @@
 package org.nauset.consensus.ordering;
 
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,9 @@ public final class Beacon {
     private final NavigableMap<Long, Bytes> values = new TreeMap<>();
     private long lowestRound;
 
-    public Beacon(ClusterContext cluster, TaskRunner tasks) {
+    public Beacon(ClusterContext cluster, TaskRunner tasks, BitSet shareOffenders) {
         context = cluster.getSigningContext();
-        combiner = new ShareCombiner(cluster.getBeaconThresholdKey(), cluster.getSchemes(), tasks);
+        combiner = new ShareCombiner(cluster.getBeaconThresholdKey(), cluster.getSchemes(), tasks, shareOffenders);
     }
 
     /** Takes the share of an admitted unit. */

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 public interface TaskRunner {
     /** Tasks of a lower priority must not delay those of a higher one. */
     enum Priority {
-        /** Short tasks on which a block waits: beacon, Merkle tree, checkpoint. */
+        /** Short tasks on which a block waits: beacon, Merkle tree, checkpoint, alert shares. */
         CRITICAL,
         /** Gateway signatures, in tasks of at most a few milliseconds. */
         VERIFICATION,

@@ -20,11 +20,13 @@ public final class ShareCombiner {
     private final ThresholdKey key;
     private final SignatureSchemes schemes;
     private final TaskRunner tasks;
-    private final BitSet offenders = new BitSet();
+    private final BitSet offenders;
 
     private record Attempt(@Nullable Bytes signature, BitSet invalidSigners) {}
 
-    public ShareCombiner(ThresholdKey key, SignatureSchemes schemes, TaskRunner tasks) {
+    /** @param offenders the signers to ignore. Combiners that share the set share the result of each slow attempt. */
+    public ShareCombiner(ThresholdKey key, SignatureSchemes schemes, TaskRunner tasks, BitSet offenders) {
+        this.offenders = offenders;
         this.key = key;
         this.schemes = schemes;
         this.tasks = tasks;

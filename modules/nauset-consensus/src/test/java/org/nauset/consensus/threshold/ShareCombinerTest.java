@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
@@ -27,6 +28,7 @@ class ShareCombinerTest {
     private static final ClusterContext CLUSTER = new ClusterContext(DEALT.genesis(), new NativeSignatureSchemes());
     private static final int MESSAGE_COUNT = 10;
 
+    private final BitSet offenders = new BitSet();
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private int verificationCount;
 
@@ -51,12 +53,16 @@ class ShareCombinerTest {
                 key.threshold(),
                 countVerifications(key.groupKey()),
                 key.shareKeys().stream().map(this::countVerifications).toList());
-        ShareCombiner combiner = new ShareCombiner(countingKey, CLUSTER.getSchemes(), new TaskRunner() {
-            @Override
-            public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
-                tasks.add(() -> onResult.accept(task.get()));
-            }
-        });
+        ShareCombiner combiner = new ShareCombiner(
+                countingKey,
+                CLUSTER.getSchemes(),
+                new TaskRunner() {
+                    @Override
+                    public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
+                        tasks.add(() -> onResult.accept(task.get()));
+                    }
+                },
+                offenders);
         List<Bytes> signatures = new ArrayList<>();
         for (byte index = 0; index < MESSAGE_COUNT; index++) {
             ShareCombiner.Collector collector = combiner.createCollector(new byte[] {index}, signatures::add);

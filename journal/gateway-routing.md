@@ -83,9 +83,18 @@ One run each, with 9,000 independent gateways. The validators changed between th
 Collecting instructions for fullness² × L / 8, in place of 4 ms, raised the model's throughput at an offered 170,000/s from 142,000 to
 151,000/s, with half the requests.
 
+## Detecting overload
+
+On hosts at 3 times the capacity, with 4,500 gateways at 109/s each, `submit` accepted nearly everything for 17 s, and their p99 was 35 s.
+The likely causes: the onset looked like a stall, which suspended the rule, and a burst of receipts made the backlog shrink in some
+periods. A pause and an overload differ in that a paused gateway's backlog is a few seconds of its *usual* rate. So the rule now compares
+with 30 s of receipts around a stall, and acts at once on confirmed refusals. In the model of that load, with queues of three units, the worst
+window fell from 23.7 to 12.7 s and rejected copies from 30 to 18%. Suspending trials in a full cluster then cut the p99 from 10 s on from
+5.7 to 4.1 s. A timeout of 1.2 L + 200 ms, in place of 1.5 L + 100 ms, gained 150 to 250 ms under faults on `global`; the tables above predate it.
+
 ## Still weak, in the model
 
-- Mixed liars on `global` (rounds of 215 to 260 ms) give 3.7 s, and forged copies there 3.4 s. On `atlantic` the worst member has 2.2 s.
+- Mixed liars on `global` (rounds of 215 to 260 ms) give 3.5 s, and forged copies there 3.1 s. On `atlantic` the worst member has 2.2 s.
 - A liar that serves just within the timeout keeps its gateways, at about 1 s.
 - At 3 times overload, throughput is 123,000/s against 155,000/s at 1.2 times; it was the same with failover switched off. What the
   busiest gateways accept before they detect the overload waits 30 s or more.

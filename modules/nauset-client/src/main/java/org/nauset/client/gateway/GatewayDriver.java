@@ -258,7 +258,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     private void flushRequests() {
 
-        nextFlushMillis = ports.getMillis() + Math.max(minFlushIntervalMillis, router.getFlushIntervalMillis());
+        nextFlushMillis = ports.getMillis()
+                + Math.max(minFlushIntervalMillis, router.getCongestion().getFlushIntervalMillis(ports.getMillis()));
         List<Request> taken;
         synchronized (this) {
             taken = requests;

@@ -1,12 +1,14 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.internal.routing.CongestionMonitor;
 import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.SlidingCounter;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
- * Decides how many instructions a gateway may have in flight. It is overloaded once its backlog has exceeded the last
- * 3 s of receipts, without shrinking, for 4 s, or for 1 s if blocks and validators confirm the cause. Only the event loop uses it.
+ * Decides how many instructions a gateway may have in flight. Its backlog is excessive above the last 3 s of receipts, or,
+ * around a pause in the receipts, above the last 30 s. It is overloaded when an excessive backlog has not shrunk for 4 s,
+ * or sooner if validators confirm the cause. Only the event loop uses it.
  */
 final class InFlightLimit {
     private static final long PERIOD_MILLIS = 500;
@@ -25,8 +27,12 @@ final class InFlightLimit {
     /** A longer outage would leave a backlog that delays the instructions after it. */
     private static final long OUTAGE_MILLIS = 10_000;
 
+    /** A gap in the receipts that counts as a stall even if the blocks do not show one. */
+    private static final long LONG_GAP_MILLIS = 4000;
+
     private final int burstCount;
     private final SlidingCounter recentReceipts = new SlidingCounter(BACKLOG_PERIOD_COUNT, PERIOD_MILLIS);
+    private final SlidingCounter earlierReceipts = new SlidingCounter(15, 2000);
     /** When the last receipt arrived, or the gateway last had nothing in flight. */
     private long progressMillis;
 
@@ -34,9 +40,14 @@ final class InFlightLimit {
     private long gapEndMillis;
 
     private long periodStartMillis;
-    private int periodStartCount;
+    /** The backlog when it became excessive. Receipts come in bursts, so the previous period is no reference. */
+    private int referenceCount;
+
     private long periodStartRefusedCount;
     private boolean wasIdle = true;
+    private boolean hasReceipt;
+    /** False while a gateway that has started during an outage cannot know its usual rate. */
+    private boolean hasHistory;
     /** Counts periods, up with an excessive backlog and down without. */
     private int overloadScore;
 
@@ -48,10 +59,15 @@ final class InFlightLimit {
     }
 
     void recordOutcome(long nowMillis) {
-        recentReceipts.addCount(1, nowMillis);
-        if (nowMillis - progressMillis > OUTAGE_MILLIS / 2) {
+        if (nowMillis - progressMillis > LONG_GAP_MILLIS) {
             gapEndMillis = nowMillis;
+            hasHistory = hasReceipt;
+        } else if (!hasReceipt || nowMillis - gapEndMillis >= STALL_RECOVERY_MILLIS) {
+            hasHistory = true;
         }
+        hasReceipt = true;
+        recentReceipts.addCount(1, nowMillis);
+        earlierReceipts.addCount(1, nowMillis);
         progressMillis = nowMillis;
     }
 
@@ -60,35 +76,48 @@ final class InFlightLimit {
         if (wasIdle) {
             progressMillis = nowMillis;
         }
+        CongestionMonitor congestion = router.getCongestion();
         int receiptCount = (int) recentReceipts.getSum(nowMillis);
-        boolean isRecovering = nowMillis - Math.max(gapEndMillis, router.getStallEndMillis()) < STALL_RECOVERY_MILLIS;
-        boolean isConfirmed =
-                !isRecovering && nowMillis - progressMillis < PERIOD_MILLIS && router.isCongested(nowMillis);
+        boolean isAboveUsualRate = (hasHistory || (!hasReceipt && nowMillis - progressMillis < LONG_GAP_MILLIS))
+                && inFlightCount > earlierReceipts.getSum(nowMillis) + 4L * SMALL_COUNT;
+        boolean isRecovering =
+                nowMillis - Math.max(gapEndMillis, congestion.getStallEndMillis()) < STALL_RECOVERY_MILLIS;
+        boolean isExcessive =
+                !wasIdle && (isRecovering ? isAboveUsualRate : inFlightCount > receiptCount + SMALL_COUNT);
+        boolean isRefused = congestion.isRefused(nowMillis) && router.hasBacklog(nowMillis);
+        boolean isConfirmed = isExcessive && congestion.isCongested(nowMillis) && router.hasBacklog(nowMillis);
         // A period ends only with progress, so a pause of the cluster counts for nothing.
         long periodCount = (progressMillis - periodStartMillis) / PERIOD_MILLIS;
         if (periodCount > 0) {
-            boolean hasRefused = overloadScore >= OVERLOAD_SCORE && refusedCount > periodStartRefusedCount;
-            boolean isExcessive = !wasIdle
-                    && !isRecovering
-                    && inFlightCount > receiptCount + SMALL_COUNT
-                    && (inFlightCount >= periodStartCount || refusedCount > periodStartRefusedCount);
-            // In a full cluster, periods without a receipt are part of the overload; otherwise, of a failover.
-            int maxPeriodCount = router.isClusterFull() ? MAX_SCORE_STEP : 1;
-            long step = hasRefused || isExcessive
-                    ? (isConfirmed ? MAX_SCORE_STEP : Math.min(periodCount, maxPeriodCount))
-                    : -periodCount;
+            boolean hasRefused = refusedCount > periodStartRefusedCount;
+            long step = -periodCount;
+            if (isExcessive
+                    ? hasRefused || inFlightCount >= referenceCount
+                    : hasRefused && overloadScore >= OVERLOAD_SCORE) {
+                // In a full cluster, periods without a receipt are part of the overload; otherwise, of a failover.
+                step = isConfirmed
+                        ? MAX_SCORE_STEP
+                        : Math.min(periodCount, congestion.isClusterFull() ? MAX_SCORE_STEP : 1);
+            }
+            if (overloadScore == 0) {
+                referenceCount = inFlightCount;
+            }
             overloadScore = (int) Math.max(0, Math.min(2 * OVERLOAD_SCORE, overloadScore + step));
             periodStartMillis = progressMillis;
-            periodStartCount = inFlightCount;
             periodStartRefusedCount = refusedCount;
+        }
+        if (isRefused && isAboveUsualRate) {
+            overloadScore = Math.max(overloadScore, OVERLOAD_SCORE);
         }
         wasIdle = inFlightCount == 0;
         if (nowMillis - progressMillis > OUTAGE_MILLIS) {
             return SMALL_COUNT;
         }
         if (overloadScore >= OVERLOAD_SCORE) {
-            return receiptCount * (BACKLOG_PERIOD_COUNT - 1) / BACKLOG_PERIOD_COUNT + 1;
+            return isRefused ? 1 : receiptCount * (BACKLOG_PERIOD_COUNT - 1) / BACKLOG_PERIOD_COUNT + 1;
         }
-        return isConfirmed ? receiptCount + burstCount : Integer.MAX_VALUE;
+        return isConfirmed && nowMillis - progressMillis < PERIOD_MILLIS
+                ? receiptCount + burstCount
+                : Integer.MAX_VALUE;
     }
 }

@@ -95,7 +95,7 @@ class GatewayRoutingTest {
 
     /** The model orders less when slow gateways get a larger share, because their envelopes do not merge. */
     @ParameterizedTest
-    @CsvSource({"OVERLOAD, 90", "HEAVY_OVERLOAD, 75"})
+    @CsvSource({"OVERLOAD, 90", "HEAVY_OVERLOAD, 75", "UNIFORM_OVERLOAD, 75"})
     void refusesOnlyTheMembersAboveTheirShare(Incident incident, long minCapacityPercent) {
         Summary summary = runScenario(incident, Network.ATLANTIC);
 

@@ -77,16 +77,22 @@ final class ModelLoad {
         }
     }
 
+    private double getWeight(int gatewayIndex) {
+        return scenario.incident() == Incident.UNIFORM_OVERLOAD && cluster.getMillis() >= ModelScenario.ONSET_MILLIS
+                ? 1
+                : 1.0 / (gatewayIndex + 1);
+    }
+
     /** Divides the rate of each group of members among its gateways. */
     private void assignRates(IntUnaryOperator groupOfMember, IntToDoubleFunction rateOfGroup) {
         double[] groupWeights = new double[scenario.validatorCount()];
         for (int index = 0; index < gateways.size(); index++) {
-            groupWeights[groupOfMember.applyAsInt(gateways.get(index).memberIndex)] += 1.0 / (index + 1);
+            groupWeights[groupOfMember.applyAsInt(gateways.get(index).memberIndex)] += getWeight(index);
         }
         double sum = 0;
         for (int index = 0; index < gateways.size(); index++) {
             int group = groupOfMember.applyAsInt(gateways.get(index).memberIndex);
-            sum += rateOfGroup.applyAsDouble(group) / scenario.scale() / (index + 1) / groupWeights[group];
+            sum += rateOfGroup.applyAsDouble(group) / scenario.scale() * getWeight(index) / groupWeights[group];
             cumulativeRates[index] = sum;
         }
     }

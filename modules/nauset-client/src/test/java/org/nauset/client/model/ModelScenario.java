@@ -118,11 +118,13 @@ record ModelScenario(
         /** 1.2 times the capacity; half of the members stay within their share. */
         OVERLOAD,
         /** The same with 3 times the capacity. */
-        HEAVY_OVERLOAD
+        HEAVY_OVERLOAD,
+        /** As HEAVY_OVERLOAD, with equal rates for the gateways of a member. */
+        UNIFORM_OVERLOAD
     }
 
     boolean isOverload() {
-        return incident == Incident.OVERLOAD || incident == Incident.HEAVY_OVERLOAD;
+        return incident.compareTo(Incident.OVERLOAD) >= 0;
     }
 
     boolean isWithinShare(int memberIndex) {

@@ -20,8 +20,10 @@ final class ModelValidator {
 
     private static final double HANDSHAKE_COST = 1.5;
     private static final double HANDSHAKE_CORES = 0.5;
-    /** About a second of service near the capacity. */
-    private static final int QUEUE_UNIT_COUNT = 8;
+    /** As in a validator, the limit falls by a quarter of a unit for each unit that leaves the member a backlog. */
+    private static final int MAX_QUEUE_UNIT_COUNT = 8;
+
+    private static final int MIN_QUEUE_UNIT_COUNT = 3;
 
     private static final int HOLD_ROUND_COUNT = 4;
     private static final int MERGED_BYTES = Integer.BYTES + ModelCluster.PAYLOAD_BYTES;
@@ -195,7 +197,9 @@ final class ModelValidator {
 
     private void admitCopy(Copy copy) {
         MemberQueue queue = memberQueues.get(copy.getGateway().memberIndex);
-        int queueLimit = QUEUE_UNIT_COUNT * unitBytes / MERGED_BYTES;
+        int queueLimit = Math.max(MIN_QUEUE_UNIT_COUNT, MAX_QUEUE_UNIT_COUNT - queue.missedUnitCount / 4)
+                * unitBytes
+                / MERGED_BYTES;
         if (!isCurrent()) {
             copy.connection().rejectEnvelope(copy.envelope(), ErrorCode.UNAVAILABLE);
         } else if (copy.getGateway().forgedSequences.remove(copy.envelope().getFirstSequence())) {

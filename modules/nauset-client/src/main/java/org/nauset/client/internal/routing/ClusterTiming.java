@@ -22,10 +22,11 @@ final class ClusterTiming {
     /** The time constant of the moving averages. */
     private static final double SMOOTHING_MILLIS = 1000;
 
-    /** Between these, the bound doubles, because honest validators begin to queue. Flooders alone fill less. */
+    /** From this to the next, the timeout nearly doubles, because honest validators begin to queue. Flooders alone fill less. */
     private static final double LOADED_FULLNESS = 0.4;
 
-    private static final double SATURATED_FULLNESS = 0.7;
+    /** Slow rounds under the standard load fill less. */
+    private static final double SATURATED_FULLNESS = 0.6;
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -55,9 +56,9 @@ final class ClusterTiming {
     long getTimeoutMillis() {
         double boundMillis =
                 Math.max(MIN_BOUND_MILLIS, Math.min(MAX_BOUND_MILLIS, MAX_TIMEOUT_BLOCKS * blockIntervalMillis));
-        boundMillis *=
-                1 + Math.max(0, Math.min(1, (fullness - LOADED_FULLNESS) / (SATURATED_FULLNESS - LOADED_FULLNESS)));
-        return (long) Math.max(MIN_TIMEOUT_MILLIS, Math.min(boundMillis, 1.5 * latencyMillis + 100));
+        double load = Math.max(0, Math.min(1, (fullness - LOADED_FULLNESS) / (SATURATED_FULLNESS - LOADED_FULLNESS)));
+        return (long) Math.max(
+                MIN_TIMEOUT_MILLIS, Math.min(boundMillis * (1 + load), (1.2 + 0.8 * load) * latencyMillis + 200));
     }
 
     long getLatencyMillis() {
@@ -67,6 +68,10 @@ final class ClusterTiming {
     /** The part of their capacity that recent blocks use. Liars can fill only a third. */
     double getFullness() {
         return Math.min(1, fullness);
+    }
+
+    boolean isClusterFull() {
+        return fullness > SATURATED_FULLNESS;
     }
 
     boolean isLoaded() {

@@ -49,6 +49,8 @@ final class Link {
 
     /** The resends and slow refusals since the validator last included a copy that was not resent. */
     int delayCount;
+    /** When the validator last refused an envelope as OVERLOADED. */
+    long overloadMillis = ClusterTiming.DISTANT_PAST;
     /** True from sending a trial envelope until the link holds no copy. */
     boolean isOnTrial;
 

@@ -207,9 +207,9 @@ final class LinkSelector {
                 .orElse(null);
     }
 
-    /** A status call comes first, so that a frozen or lagging validator delays no envelope. */
+    /** A status call comes first, so that a frozen or lagging validator delays no envelope. A full cluster gets no trials. */
     private void prepareTrial(long nowMillis) {
-        if (primary == null || isTrialReady || nowMillis < nextTrialMillis) {
+        if (primary == null || timing.isClusterFull() || isTrialReady || nowMillis < nextTrialMillis) {
             return;
         }
         nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;

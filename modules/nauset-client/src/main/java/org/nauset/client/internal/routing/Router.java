@@ -43,12 +43,7 @@ public final class Router {
     /** An envelope of this age has been kept out by every link, even if they serve others. */
     private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
 
-    private static final double FULL_CLUSTER_FULLNESS = 0.6;
     private static final long CONGESTED_WAIT_MILLIS = 2000;
-    /** A validator repeats its report within this time while the backlog lasts. */
-    private static final long BACKLOG_REPORT_MILLIS = 4000;
-
-    private static final long MAX_FLUSH_INTERVAL_MILLIS = 250;
 
     private final GatewayPorts ports;
     private final Listener listener;
@@ -61,8 +56,9 @@ public final class Router {
     private final LinkSelector selector;
     private final LossDetector lossDetector;
     private final ReceiptSources sources;
+    private final CongestionMonitor congestion;
     private boolean hasHadReadyLink;
-    private long backlogMillis = ClusterTiming.DISTANT_PAST;
+
     /** Both are cleared by a receipt. */
     private @Nullable ClientException lastRejection;
 
@@ -80,6 +76,7 @@ public final class Router {
                 unitBytes * (isOrdered ? ORDERED_WINDOW_UNIT_COUNT : WINDOW_UNIT_COUNT),
                 LinkListener::new,
                 this::handleClosedLink);
+        congestion = new CongestionMonitor(timing, pool, ports.getRandom());
         selector = new LinkSelector(pool, timing, ports.getRandom(), isOrdered);
         lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
     }
@@ -149,15 +146,6 @@ public final class Router {
         sources.skipOrdinal();
     }
 
-    /**
-     * How long to collect instructions for one request. As blocks fill, validators run short of processor time, and up to
-     * an eighth more latency buys fewer requests and more merged envelopes.
-     */
-    public long getFlushIntervalMillis() {
-        double fullness = timing.getFullness();
-        return Math.min(MAX_FLUSH_INTERVAL_MILLIS, (long) (fullness * fullness * timing.getLatencyMillis() / 8));
-    }
-
     /** The age of the oldest open envelope, without the time that it queued behind others; 0 if there is none. */
     public long getWaitedMillis(long nowMillis) {
         RoutedEnvelope oldest = envelopes.findOldest();
@@ -168,21 +156,13 @@ public final class Router {
                 - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
     }
 
-    /** True if envelopes are waiting, a validator has recently reported a backlog, and blocks confirm a high load. */
-    public boolean isCongested(long nowMillis) {
-        return (envelopes.peekQueued() != null || getWaitedMillis(nowMillis) > CONGESTED_WAIT_MILLIS)
-                && nowMillis - backlogMillis < BACKLOG_REPORT_MILLIS
-                && isClusterFull();
+    public CongestionMonitor getCongestion() {
+        return congestion;
     }
 
-    /** True if recent blocks are fuller than slow rounds or flooders alone make them. */
-    public boolean isClusterFull() {
-        return timing.getFullness() > FULL_CLUSTER_FULLNESS;
-    }
-
-    /** When the first receipt after the last stall of the whole cluster arrived. */
-    public long getStallEndMillis() {
-        return timing.getStallEndMillis();
+    /** True if an envelope is waiting for room on any link, or for unusually long at a validator. */
+    public boolean hasBacklog(long nowMillis) {
+        return envelopes.peekQueued() != null || getWaitedMillis(nowMillis) > CONGESTED_WAIT_MILLIS;
     }
 
     public RouterStatistics createStatistics() {
@@ -320,8 +300,7 @@ public final class Router {
                 }
             }
             if (isOverloaded || (response.getHasBacklog() && !isOrdered)) {
-                link.window.reduceLimit(isOverloaded, nowMillis);
-                backlogMillis = nowMillis;
+                congestion.recordReport(link, isOverloaded, nowMillis);
             }
             listener.handleEvent();
         }

@@ -78,12 +78,16 @@ final class SendWindow {
         reductionMillis = nowMillis;
     }
 
+    void extendPause(long endMillis) {
+        pauseEndMillis = Math.max(pauseEndMillis, endMillis);
+    }
+
     /** Returns false if the link is paused already. */
     boolean startPause(long retryDelayMillis, RandomGenerator random, long nowMillis) {
         if (nowMillis < pauseEndMillis) {
             return false;
         }
-        refusalFloorBytes = 1 + inFlightBytes / 4;
+        refusalFloorBytes = Math.max(smallBytes / 4, inFlightBytes / 4);
         pauseEndMillis = nowMillis
                 + Backoff.drawDelay(
                         Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);

@@ -1,0 +1,85 @@
+package org.nauset.client.internal.routing;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Tells an overloaded cluster from a few validators that are full or lie. A validator's claim counts only together with
+ * full blocks, or with the same claim from most links.
+ */
+public final class CongestionMonitor {
+
+    /** A validator repeats its report within this time while the backlog lasts. */
+    private static final long REPORT_VALIDITY_MILLIS = 4000;
+    /** In a full cluster, the least time from a refusal to the next attempt at any validator, and at the same one. */
+    private static final long RETRY_DELAY_MILLIS = 250;
+
+    private static final long LINK_RETRY_DELAY_MILLIS = 2000;
+    private static final long MAX_FLUSH_INTERVAL_MILLIS = 250;
+
+    private final ClusterTiming timing;
+    private final LinkPool pool;
+    private final RandomGenerator random;
+    private long reportMillis = ClusterTiming.DISTANT_PAST;
+    private long confirmedRefusalMillis = ClusterTiming.DISTANT_PAST;
+
+    CongestionMonitor(ClusterTiming timing, LinkPool pool, RandomGenerator random) {
+        this.timing = timing;
+        this.pool = pool;
+        this.random = random;
+    }
+
+    public boolean isClusterFull() {
+        return timing.isClusterFull();
+    }
+
+    /** True if blocks are full, and a validator has recently reported a backlog of the gateway's member. */
+    public boolean isCongested(long nowMillis) {
+        return isClusterFull() && nowMillis - reportMillis < REPORT_VALIDITY_MILLIS;
+    }
+
+    /** True for a short time after a refusal that other validators or full blocks have confirmed. */
+    public boolean isRefused(long nowMillis) {
+        return nowMillis - confirmedRefusalMillis < 2 * RETRY_DELAY_MILLIS;
+    }
+
+    /** When the first receipt after the last stall of the whole cluster arrived. */
+    public long getStallEndMillis() {
+        return timing.getStallEndMillis();
+    }
+
+    /**
+     * How long to collect instructions for one request. As blocks fill, validators run short of processor time, and up to
+     * an eighth more latency buys fewer requests and more merged envelopes.
+     */
+    public long getFlushIntervalMillis(long nowMillis) {
+        if (isClusterFull() && nowMillis - confirmedRefusalMillis < REPORT_VALIDITY_MILLIS) {
+            return MAX_FLUSH_INTERVAL_MILLIS;
+        }
+        double fullness = timing.getFullness();
+        return Math.min(MAX_FLUSH_INTERVAL_MILLIS, (long) (fullness * fullness * timing.getLatencyMillis() / 8));
+    }
+
+    /** @param isRefusal true for OVERLOADED, and false for a backlog report */
+    void recordReport(Link link, boolean isRefusal, long nowMillis) {
+        reportMillis = nowMillis;
+        link.window.reduceLimit(isRefusal, nowMillis);
+        if (!isRefusal) {
+            return;
+        }
+        link.overloadMillis = nowMillis;
+        List<Link> links = pool.getLinks();
+        long refusingCount = links.stream()
+                .filter(other -> nowMillis - other.overloadMillis < REPORT_VALIDITY_MILLIS)
+                .count();
+        if (refusingCount >= 2 && isClusterFull()) {
+            // Passing the envelopes on at once would only collect more refusals.
+            links.forEach(other -> other.window.extendPause(nowMillis + RETRY_DELAY_MILLIS));
+            link.window.extendPause(
+                    nowMillis + Backoff.drawDelay(LINK_RETRY_DELAY_MILLIS, 0, LINK_RETRY_DELAY_MILLIS, random));
+            confirmedRefusalMillis = nowMillis;
+        } else if (refusingCount >= 2 && 2 * refusingCount > links.size()) {
+            confirmedRefusalMillis = nowMillis;
+        }
+    }
+}

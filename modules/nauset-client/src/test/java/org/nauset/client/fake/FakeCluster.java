@@ -56,7 +56,6 @@ public final class FakeCluster implements AutoCloseable {
     private final ClientContext context;
     private volatile long latencyMillis = 30;
     private volatile int maxBlockEnvelopes = Integer.MAX_VALUE;
-    private volatile boolean createsEmptyBlocks;
 
     /** Gateway g belongs to member g mod validatorCount. */
     public FakeCluster(int validatorCount, int gatewayCount) throws IOException {
@@ -163,11 +162,6 @@ public final class FakeCluster implements AutoCloseable {
         this.latencyMillis = latencyMillis;
     }
 
-    /** Empty blocks stand for the instructions of other processes. */
-    public void setCreatesEmptyBlocks(boolean createsEmptyBlocks) {
-        this.createsEmptyBlocks = createsEmptyBlocks;
-    }
-
     /** 0 pauses the cluster. */
     public void setMaxBlockEnvelopes(int maxBlockEnvelopes) {
         this.maxBlockEnvelopes = maxBlockEnvelopes;
@@ -197,7 +191,7 @@ public final class FakeCluster implements AutoCloseable {
 
     private void createBlock() {
         synchronized (ledger) {
-            if (ledger.createBlock(maxBlockEnvelopes, createsEmptyBlocks)) {
+            if (ledger.createBlock(maxBlockEnvelopes)) {
                 validators.forEach(FakeValidator::publishBlocks);
             }
         }

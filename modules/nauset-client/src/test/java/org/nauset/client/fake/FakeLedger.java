@@ -72,7 +72,7 @@ public final class FakeLedger {
     }
 
     /** Orders at most maxCount due envelopes, and returns whether that made a block. */
-    synchronized boolean createBlock(int maxCount, boolean allowsEmpty) {
+    synchronized boolean createBlock(int maxCount) {
         int firstPosition = entries.size();
         long nowNanos = System.nanoTime();
         List<Queued> due = queue.stream()
@@ -81,7 +81,7 @@ public final class FakeLedger {
                 .toList();
         queue.removeAll(new HashSet<>(due));
         due.forEach(queued -> queued.resultHandler().accept(applyEnvelope(queued.envelope())));
-        if (entries.size() == firstPosition && !allowsEmpty) {
+        if (entries.size() == firstPosition) {
             return false;
         }
         List<Entry> added = List.copyOf(entries.subList(firstPosition, entries.size()));

@@ -73,7 +73,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private final List<Runnable> streams = new CopyOnWriteArrayList<>();
 
     private final AtomicInteger envelopeCount = new AtomicInteger();
-    private final AtomicInteger submitCallCount = new AtomicInteger();
     private final Server server;
     private int queuedCount;
     private int cutOffBlockCount;
@@ -82,7 +81,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
     private volatile boolean hasBacklog;
-    private volatile List<Integer> mutedValidators = List.of();
 
     FakeValidator(int validatorIndex, FakeCluster cluster, TlsIdentity identity) throws IOException {
         this.validatorIndex = validatorIndex;
@@ -117,10 +115,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         this.hasBacklog = hasBacklog;
     }
 
-    public void setMutedValidators(List<Integer> mutedValidators) {
-        this.mutedValidators = mutedValidators;
-    }
-
     public void setFirstRetainedPosition(long firstRetainedPosition) {
         this.firstRetainedPosition = firstRetainedPosition;
     }
@@ -134,11 +128,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         return envelopeCount.get();
     }
 
-    /** A gateway makes one Submit call per connection. */
-    public int getSubmitCallCount() {
-        return submitCallCount.get();
-    }
-
     public NetworkAddress getAddress() {
         return new NetworkAddress("127.0.0.1", server.getPort());
     }
@@ -149,7 +138,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public StreamObserver<SubmitRequest> submit(StreamObserver<SubmitResponse> responses) {
-        submitCallCount.incrementAndGet();
         ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> {});
         return new StreamObserver<>() {
             @Override
@@ -290,7 +278,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     .setFirstRetainedPosition(firstRetainedPosition)
                     .setCertifiedHeight(
                             blocks.isEmpty() ? 0 : blocks.get(blocks.size() - 1).getHeight())
-                    .addAllMutedValidators(mutedValidators)
                     .setMillisSinceCheckpoint(
                             isCutOff ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cutOffNanos) : 0)
                     .setCheckpoint(ApiMessages.toByteString(checkpoint))

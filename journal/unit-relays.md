@@ -78,6 +78,16 @@ same one. Onset at 64 validators, each row adding a change:
 On `global` that is still near 3 s: three waves of forks each cost a proof, an alert and a certificate over round trips of 330 ms.
 One seed had 3,993, which looked like a lost share. It was a vote that the coin left open for 22 rounds.
 
+| Dropped, each alone, two seeds | `atlantic` | `global` | Fetch requests |
+|---|---|---|---|
+| No change | 1,186; 1,429 | 2,578; 2,414 | |
+| At most two open requests per anchor | 1,165; 1,345 | 2,834; 2,660 | 7 to 14% fewer |
+| Push every variant that any admitted unit links | 1,179; 1,432 | 2,609; 2,871 | Equal |
+| Ask a failed source once per second | 1,210; 1,230 | 2,486; 2,678 | 11 to 17% fewer, but an honest peer can be marked too |
+
+On 64 hosts, the worst 10 s of that mix had a p99 of 7.4 s before the failed sources, and 3.2 s after all these changes and others in the
+client. The hosts then used 3.5 of 4 cores at the onset. A profile of the consensus thread in the simulator showed no dominant cost.
+
 ## Proven forgers
 
 One link orders a forger's whole unverified chain, and any honest validator that was 200 ms late caused that link. On 7 real processes

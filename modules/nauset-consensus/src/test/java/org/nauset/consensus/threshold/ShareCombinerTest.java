@@ -45,6 +45,12 @@ class ShareCombinerTest {
                 .isEqualTo(expected);
 
         assertThat(verificationCount).isEqualTo(MESSAGE_COUNT + 1 + key.threshold());
+
+        verificationCount = 0;
+        combineAll(key, isBeacon, List.of(6, 5, 4, 3, 2, 1, 0), Set.of(5, 6));
+        assertThat(verificationCount)
+                .as("verifications of another combiner with the same offenders")
+                .isEqualTo(MESSAGE_COUNT);
     }
 
     /** A liar's share is a valid share of another message. */

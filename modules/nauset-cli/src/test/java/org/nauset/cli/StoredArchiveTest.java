@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,9 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestStore;
+import org.nauset.storage.disk.Disk;
+import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.disk.ForwardingDisk;
 import org.nauset.storage.disk.LocalDisk;
 
 /** The data and archive directories that release 0.1.0 wrote with scripts/generate-archive-fixture. */
@@ -95,6 +99,41 @@ class StoredArchiveTest {
         assertAuditMatchesTheRelease();
     }
 
+    @Test
+    void keepsAndConvertsEveryBlockDespiteAnOutageOfReads() throws Exception {
+        AtomicBoolean areReadsFailing = new AtomicBoolean(true);
+        Disk archiveDisk = new ForwardingDisk(new LocalDisk(archiveDirectory)) {
+            @Override
+            public DiskFile openForReading(String name) throws IOException {
+                boolean isConverting = disk.hasFile("000000000000.archive");
+                if (isConverting && name.endsWith(".log") && areReadsFailing.get()) {
+                    throw new IOException("Input/output error");
+                }
+                return disk.openForReading(name);
+            }
+        };
+        StoreSettings settings =
+                StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0).withRetention(1, archiveDisk);
+
+        try (TestStore fixture = new TestStore(new LocalDisk(dataDirectory), settings)) {
+            fixture.getStore().setFloor(1, Long.MAX_VALUE);
+            fixture.advanceTime(60_000);
+            assertThat(fixture.getStore().getHistoryGaps().missingHeights().getFirst())
+                    .isEqualTo(1);
+            // The log's first segment has the records of blocks whose payloads are in the archive.
+            assertAuditMatchesTheRelease();
+
+            areReadsFailing.set(false);
+            fixture.advanceTime(30_000);
+            assertThat(fixture.getStore().getHistoryGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
+        }
+        for (Path file : listFormat1Files()) {
+            Files.delete(file);
+        }
+
+        assertAuditMatchesTheRelease();
+    }
+
     private void assertAuditMatchesTheRelease() throws Exception {
         assertThat(runAudit("verify")).isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("audit.json")));
         String gatewayId = readFixtureJson("receipt.json").get("gateway").asText();
@@ -102,6 +141,7 @@ class StoredArchiveTest {
         assertThat(runAudit("receipt", "--gateway", gatewayId, "--sequence", 0, "--payload-output", payloadFile))
                 .isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("receipt.json")));
         assertThat(payloadFile).hasContent("0".repeat(2000));
+        Files.delete(payloadFile);
     }
 
     private String runAudit(Object... options) throws Exception {

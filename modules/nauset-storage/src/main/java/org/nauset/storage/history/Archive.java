@@ -201,6 +201,7 @@ public final class Archive {
         scrubber.runStep(tiers);
         boolean hasChecks = checkReleasedBlocks(current);
         tiers.updateIntegrity(integrity, requiredHeights);
+        current.supply().expireReadErrors();
         reportConversion(!tiers.getHeights()
                 .containsAll(current.supply().getFormat1Heights().intersect(requiredHeights)));
         freeBytes = files.getDisk().getFreeBytes();
@@ -277,7 +278,7 @@ public final class Archive {
         try {
             BlockIndex index = new BlockIndex(files, () -> checkMarker(files), integrity::recordLoss);
             BlockFiles blockFiles = new BlockFiles(context, index, integrity, BlockFiles.BlockOrder.CANONICAL, 0);
-            ArchiveSupply supply = new ArchiveSupply(context.settings, data, root);
+            ArchiveSupply supply = new ArchiveSupply(context, data, root);
             return new Mount(
                     lock,
                     blockFiles,

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
-import org.nauset.storage.StoreSettings;
+import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.log.BlockReader;
@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class ArchiveSupply implements BlockSupply {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSupply.class);
 
+    /** Counts from the last read error, so that unreadable blocks do not delay the others. */
+    private static final long RETRY_DELAY_MILLIS = 10_000;
+
+    private final HistoryContext context;
     private final DataBlocks data;
     private final OfflineDirectory dataSegments;
     private final OfflineDirectory archivedSegments;
@@ -29,7 +33,13 @@ final class ArchiveSupply implements BlockSupply {
 
     private volatile LongRanges archivedHeights;
 
-    ArchiveSupply(StoreSettings settings, DataBlocks data, LogDirectory archiveRoot) throws IOException {
+    /** Blocks of format 1 whose read has failed. They may be intact, so retention waits until a retry or a peer supplies them. */
+    private volatile LongRanges unreadableHeights = LongRanges.EMPTY;
+
+    private long retryMillis;
+
+    ArchiveSupply(HistoryContext context, DataBlocks data, LogDirectory archiveRoot) throws IOException {
+        this.context = context;
         this.data = data;
         LogDirectory dataRoot = data.getDirectory();
         archivedSegments = OfflineDirectory.openSegments(archiveRoot.files(), archiveRoot.getSegments(), List.of());
@@ -39,12 +49,20 @@ final class ArchiveSupply implements BlockSupply {
         releasedHeights = dataSegments
                 .getHeights()
                 .intersect(LongRanges.of(
-                        settings.archiveFirstHeight(), data.getRetained().firstHeight() - 1));
+                        context.settings.archiveFirstHeight(),
+                        data.getRetained().firstHeight() - 1));
     }
 
     @Override
     public LongRanges getHeights() {
-        return data.getTiers().getHeights().unite(getFormat1Heights());
+        return data.getTiers().getHeights().unite(getFormat1Heights().subtract(unreadableHeights));
+    }
+
+    /** Offers the unreadable blocks again when their retry is due. */
+    void expireReadErrors() {
+        if (context.nowMillis >= retryMillis) {
+            unreadableHeights = LongRanges.EMPTY;
+        }
     }
 
     LongRanges getFormat1Heights() {
@@ -70,13 +88,20 @@ final class ArchiveSupply implements BlockSupply {
         boolean isArchived = archivedHeights.contains(height);
         try {
             return (isArchived ? archivedSegments : dataSegments).readBlock(height, reader);
-        } catch (IOException exception) {
+        } catch (DamageException exception) {
             LOGGER.warn("Cannot convert the block at height={} from format 1: {}", height, exception.getMessage());
             if (isArchived) {
                 archivedHeights = archivedHeights.subtract(LongRanges.of(height));
             } else {
                 releasedHeights = releasedHeights.subtract(LongRanges.of(height));
             }
+            return null;
+        } catch (IOException error) {
+            if (unreadableHeights.isEmpty()) {
+                LOGGER.warn("Cannot read height={} of format 1, and will retry: {}", height, error.toString());
+            }
+            unreadableHeights = unreadableHeights.unite(LongRanges.of(height));
+            retryMillis = context.nowMillis + RETRY_DELAY_MILLIS;
             return null;
         }
     }

@@ -120,8 +120,11 @@ public final class LogReader {
     /** Returns false if there are none. They are searched first, because an archive holds most of the history. */
     private boolean addBlockFiles(StoreSettings settings, LogDirectory root) {
         LongRanges numbers = root.listing().getNumbers(FileKind.BLOCKS);
+        StoreFiles files = StoreFiles.createForBlockFiles(root.files().getDisk(), settings);
         directories.addFirst(OfflineDirectory.openBlockFiles(
-                StoreFiles.createForBlockFiles(root.files().getDisk(), settings), numbers, settings.fileBlockCount()));
+                root.listing().subdirectories().isEmpty() ? files.withoutSubdirectories() : files,
+                numbers,
+                settings.fileBlockCount()));
         return !numbers.isEmpty();
     }
 

@@ -335,7 +335,8 @@ class ArchiveTest extends StoreTestBase {
         archiveDisk.copyFilesTo(blocksOnly, ".blocks");
         Entry entry = fixture.ledger.getBlock(25).entries().getLast();
 
-        for (Disk disk : List.of(archiveDisk, blocksOnly)) {
+        for (Disk disk :
+                List.of(archiveDisk, blocksOnly, createDisk("archive/00000000"), createDisk("blocks-only/00000000"))) {
             LogReader reader = LogReader.open(TestStore.SETTINGS, List.of(disk));
             assertThat(reader.findPositionBySequence(entry.clientId(), entry.sequence()))
                     .isEqualTo(entry.position());

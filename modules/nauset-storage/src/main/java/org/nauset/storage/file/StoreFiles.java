@@ -64,6 +64,11 @@ public final class StoreFiles {
         return new StoreFiles(otherDisk, genesis, dataKind, parameter, firstNestedNumber);
     }
 
+    /** For a disk whose root is itself one subdirectory of block files. */
+    public StoreFiles withoutSubdirectories() {
+        return new StoreFiles(disk, genesis, dataKind, parameter, Long.MAX_VALUE);
+    }
+
     /** For a log whose segment with this number has been found in a subdirectory. */
     StoreFiles withNestedNumber(long number) {
         return new StoreFiles(disk, genesis, dataKind, parameter, Math.min(firstNestedNumber, number));

@@ -150,6 +150,22 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         }
     }
 
+    /**
+     * Makes every later start on dataDisk wait for the initialized archive, instead of creating one in its mount point. A
+     * directory without a log does so anyway, and stays as it is.
+     */
+    public static void requireInitializedArchive(Disk dataDisk, StoreSettings settings) {
+        try {
+            LogDirectory directory = LogDirectory.readEnds(dataDisk, settings.genesis(), settings.validatorIndex());
+            if (!directory.getSegments().isEmpty()) {
+                directory.writeArchiveFlag();
+            }
+        } catch (IOException exception) {
+            throw new StorageException(
+                    "cannot record the archive in data_directory=" + dataDisk + ": " + exception, exception);
+        }
+    }
+
     @Override
     public Map<String, Bytes> getSafetyRecords() {
         return Collections.unmodifiableMap(new TreeMap<>(state.safetyRecords()));

@@ -5,6 +5,8 @@ import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.storage.LogStore;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
@@ -48,7 +50,9 @@ public final class ValidatorCommand {
         if (config.storage().archiveDirectory() == null) {
             throw new CommandException(configOption.getFile() + ": archive_directory is not set");
         }
-        LogStore.initializeArchive(config.storage().createSettings(config.genesis(), config.validatorIndex()));
+        StoreSettings settings = config.storage().createSettings(config.genesis(), config.validatorIndex());
+        LogStore.requireInitializedArchive(new LocalDisk(config.storage().dataDirectory()), settings);
+        LogStore.initializeArchive(settings);
         System.err.println("Marked " + config.storage().archiveDirectory() + " as the archive.");
     }
 

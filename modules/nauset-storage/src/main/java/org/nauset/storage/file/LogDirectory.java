@@ -18,6 +18,9 @@ public record LogDirectory(StoreFiles files, FileListing listing) {
     /** The newest subdirectory may hold only a prepared segment. */
     private static final int NEWEST_SUBDIRECTORY_COUNT = 2;
 
+    /** An empty file, because the log itself may be locked by a running validator. */
+    private static final String ARCHIVE_FLAG_NAME = "has-archive";
+
     /** Lists no subdirectory, which suffices for format 1. */
     public static LogDirectory readRoot(Disk disk, Genesis genesis, int validatorIndex) throws IOException {
         FileListing root = FileListing.listRoot(disk);
@@ -45,6 +48,16 @@ public record LogDirectory(StoreFiles files, FileListing listing) {
     /** The block files of backfilled and repaired blocks. */
     public StoreFiles createHistoryFiles(StoreSettings settings) {
         return StoreFiles.createForBlockFiles(new SubdirectoryDisk(files.getDisk(), "history"), settings);
+    }
+
+    /** Records that an operator has initialized an archive for this log. */
+    public void writeArchiveFlag() throws IOException {
+        files.getDisk().openForWriting(ARCHIVE_FLAG_NAME).close();
+        files.getDisk().syncDirectory(Disk.ROOT);
+    }
+
+    public boolean hasArchiveFlag() throws IOException {
+        return files.getDisk().hasFile(ARCHIVE_FLAG_NAME);
     }
 
     public LongRanges getSegments() {

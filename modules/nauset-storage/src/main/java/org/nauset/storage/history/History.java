@@ -55,7 +55,8 @@ public final class History {
         data = new DataBlocks(context, recovered, cachedBlocks);
         // A log without a signing record has lost its past, in which it may have filled an archive.
         boolean mayHaveArchive = settings.archiveDisk() != null
-                && !recovered.state().safetyRecords().containsKey(SigningState.RECORD_KEY);
+                && (recovered.directory().hasArchiveFlag()
+                        || !recovered.state().safetyRecords().containsKey(SigningState.RECORD_KEY));
         initialProgress = mayHaveArchive
                 ? recovered.state().progress().withExpectedArchive()
                 : recovered.state().progress();

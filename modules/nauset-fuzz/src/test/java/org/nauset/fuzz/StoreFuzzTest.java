@@ -85,8 +85,9 @@ class StoreFuzzTest {
                 fixture.replayUnits(1);
                 for (long height = 1; height <= ROUND_COUNT; height++) {
                     if (editKind != EditKind.VALID_CHECKSUM) {
-                        // Damage may remove a block, which must then be reported as missing. It changes no answer.
-                        if (fixture.getArchive().readBlock(height) == null
+                        // Only a damaged segment may cost a block, which is then reported. No answer changes.
+                        if (fileKind == FileKind.SEGMENT
+                                && fixture.getArchive().readBlock(height) == null
                                 && fixture.getArchive().findMissingHeight(height) == height) {
                             LEDGER.assertAbsent(fixture.getArchive(), height);
                         } else {

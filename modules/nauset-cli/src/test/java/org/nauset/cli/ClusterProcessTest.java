@@ -215,11 +215,23 @@ class ClusterProcessTest {
                     configFile, "min_free_disk_bytes = " + minFreeBytes + "\n" + Files.readString(configFile));
             startValidator(validatorIndex);
         }
-        while (!runReaderCommand("status", "--validator=0").output().contains("\"phase\":\"active\"")) {
+        while (!runReaderCommand("status", "--watch", "--count=1").output().contains("4 of 4 validators are active")) {
             assertThat(LocalCluster.open(layout.directory()).findProcesses()).hasSize(VALIDATOR_COUNT);
         }
-        CommandResult result = CommandResult.runCommand(
-                directory, "pay", "submit", "--timeout-seconds=8", "--config", layout.getGatewayConfigFile(0));
+        // The timeout also limits the wait for a quorum at the start, which takes longer on a slow machine.
+        CommandResult result;
+        int timeoutSeconds = 4;
+        do {
+            timeoutSeconds *= 2;
+            result = CommandResult.runCommand(
+                    directory,
+                    "pay",
+                    "submit",
+                    "--timeout-seconds",
+                    timeoutSeconds,
+                    "--config",
+                    layout.getGatewayConfigFile(0));
+        } while (result.errors().contains("expected quorumSize") && timeoutSeconds < 64);
         assertThat(result.exitCode()).isOne();
         assertThat(result.errors()).contains("disk is nearly full", "lines 1 to 1", "may still become final");
     }

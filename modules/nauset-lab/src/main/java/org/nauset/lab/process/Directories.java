@@ -28,13 +28,18 @@ public final class Directories {
         }
     }
 
-    /** Copies the files of a directory without subdirectories. An absent source gives an empty copy. */
-    static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+    /** Copies a directory tree. An absent source gives an empty copy. */
+    static void copyTree(Path sourceDirectory, Path targetDirectory) throws IOException {
         deleteTree(targetDirectory);
         Files.createDirectories(targetDirectory);
         if (Files.exists(sourceDirectory)) {
             for (Path file : MoreFiles.listFiles(sourceDirectory)) {
-                Files.copy(file, targetDirectory.resolve(file.getFileName()));
+                Path target = targetDirectory.resolve(file.getFileName());
+                if (Files.isDirectory(file)) {
+                    copyTree(file, target);
+                } else {
+                    Files.copy(file, target);
+                }
             }
         }
     }

@@ -230,7 +230,7 @@ public final class ValidatorSupervisor implements AutoCloseable {
         if (currentProcess != null) {
             currentProcess.setPaused(true);
         }
-        Directories.copyFiles(setup.layout().getDataDirectory(setup.validatorIndex()), backupDirectory);
+        Directories.copyTree(setup.layout().getDataDirectory(setup.validatorIndex()), backupDirectory);
     }
 
     private void crashValidator(FaultAction action, Path backupDirectory) throws IOException, InterruptedException {

@@ -1,28 +1,16 @@
 """Compares the reduced records of a run with one another and with the scenario."""
 
 import json
-import math
 import random
 import subprocess
-from collections import Counter, defaultdict
+from collections import Counter
 from pathlib import Path
 
+import timing
+from fault_schedule import FORKING_ACTIONS, LYING_ACTIONS, select_expected_validators, select_validators
 from reduction import Violations
 
-FORKING_ACTIONS = {"fork", "fork_bomb", "staggered_fork"}
-LYING_ACTIONS = FORKING_ACTIONS | set(
-    """withhold split_votes censor forge bad_shares false_response flood silent_relay censor_gateways censor_sequences
-    slow_service false_refusal withhold_receipts forged_copies unordered_copies alternate_enrolments""".split()
-)
-STOPPING_ACTIONS = set("kill pause power_loss disk_wipe disk_rollback".split())
-OUTAGE_ACTIONS = STOPPING_ACTIONS | {"disk_full", "partition", "one_way_partition"}
-MAX_P99_MILLIS = 3000
-WINDOW_SECONDS = 10
 MAX_HEAP_BYTES = 1 << 30
-# A restarted validator has this long to vote again.
-REJOIN_SECONDS = 10
-# A validator that votes has signed one of this many newest rounds.
-MAX_VOTING_LAG_ROUNDS = 5
 # One verification takes about 20 ms.
 MAX_SIGNATURE_COUNT = 150
 
@@ -34,41 +22,22 @@ PROMISE_BY_RULE = {
     "receipt_order": 3,
     "gapless_order": 3,
     "at_most_once": 3,
+    "reader_progress": 3,
+    "block_time": "block time",
     "latency": 4,
+    "window_latency": 4,
+    "member_latency": 4,
+    "no_refusal": 4,
     "reader_lag": 4,
     "explicit_outcome": 5,
     "bounded_heap": 6,
     "muting": 7,
     "rejoined": 8,
+    "rejoin_time": 8,
     "authentic_entry": 9,
     "merkle_proof": 9,
     "checkpoint_signature": 9,
 }
-
-
-def select_validators(scenario, actions, is_selected=lambda fault: True):
-    faults = (fault for fault in scenario.get("faults", []) if fault["action"] in actions and is_selected(fault))
-    return {validator_index for fault in faults for validator_index in fault.get("validators", [])}
-
-
-def get_end_seconds(fault):
-    return math.inf if fault.get("until_seconds") is None else fault["until_seconds"]
-
-
-def select_expected_validators(scenario):
-    """Returns the honest validators that run at the end."""
-    stopped = select_validators(scenario, STOPPING_ACTIONS, lambda fault: get_end_seconds(fault) == math.inf)
-    return set(range(scenario["validator_count"])) - select_validators(scenario, LYING_ACTIONS) - stopped
-
-
-def has_quorum(scenario, seconds):
-    """True if at most f validators lie or have an outage at this fault time."""
-    impaired = select_validators(scenario, LYING_ACTIONS) | select_validators(
-        scenario,
-        OUTAGE_ACTIONS,
-        lambda fault: fault["at_seconds"] <= seconds <= get_end_seconds(fault) + REJOIN_SECONDS,
-    )
-    return len(impaired) <= (scenario["validator_count"] - 1) // 3
 
 
 def check_blocks(records, violations):
@@ -135,72 +104,15 @@ def check_signatures(records, violations):
     return len(checkpoints)
 
 
-def compute_p99_millis(counts_by_millis):
-    remaining_count = 0.99 * sum(counts_by_millis.values())
-    for millis in sorted(counts_by_millis):
-        remaining_count -= counts_by_millis[millis]
-        if remaining_count <= 0:
-            return millis
-    return None
-
-
-def select_quorum_seconds(scenario):
-    """Returns the seconds after warm-up that a quorum outlasts by the latency limit, from the start of the warm-up."""
-    load = scenario["load"]
-    return [
-        seconds + load.get("warmup_seconds", 0)
-        for seconds in range(math.ceil(load["duration_seconds"]))
-        if all(has_quorum(scenario, seconds + i) for i in range(2 + MAX_P99_MILLIS // 1000))
-    ]
-
-
-def check_latency(scenario, shards, checks_latency, violations):
-    """Returns the figures of the seconds with a quorum. A refusal in them counts as later than the limit."""
-    counts: Counter[int] = Counter()
-    counts_by_window: dict[int, Counter[int]] = defaultdict(Counter)
-    refusal_count = 0
-    quorum_seconds = select_quorum_seconds(scenario)
-    for shard in shards.values():
-        for seconds in quorum_seconds:
-            buckets = {int(millis): count for millis, count in shard["latencies"].get(str(seconds), {}).items()}
-            counts.update(buckets)
-            counts_by_window[seconds // WINDOW_SECONDS].update(buckets)
-            refusal_count += shard["refusal_counts_by_second"].get(str(seconds), 0)
-    late_count = refusal_count + sum(count for millis, count in counts.items() if millis > MAX_P99_MILLIS)
-    offered_count = refusal_count + sum(counts.values())
-    if checks_latency and late_count > 0.01 * offered_count:
-        message = f"{late_count} of {offered_count} were refused or took over {MAX_P99_MILLIS} ms; expected at most 1%"
-        violations.add_violation("latency", message)
-    window_p99_millis = [compute_p99_millis(window) for window in counts_by_window.values() if window]
-    return {
-        "quorum_seconds": len(quorum_seconds),
-        "quorum_p99_ms": compute_p99_millis(counts),
-        "quorum_worst_window_p99_ms": max(window_p99_millis, default=None),
-        "quorum_refusal_count": refusal_count,
-    }
-
-
-def check_readers(scenario, shards, readers, checks_latency, violations):
-    """Returns the longest time from a block's first receipt to its arrival at a reader that is not late."""
-    reader_count = scenario.get("reader_count", 0)
-    if len(readers) != reader_count + len(scenario.get("late_readers", [])):
+def check_readers(scenario, shards, readers, violations):
+    """A reader stops with its load shard, so it must at least reach the lowest of the shards' last receipts."""
+    if len(readers) != scenario.get("reader_count", 0) + len(scenario.get("late_readers", [])):
         violations.add_violation("complete_record", f"only readers={sorted(readers)} have a record")
-    quorum_seconds = set(select_quorum_seconds(scenario))
-    lags = [
-        (reader["arrival_millis"].get(height, reader["stop_millis"]) - receipt_millis, name, height)
-        for name, reader in readers.items()
-        if reader["source_index"] < reader_count
-        for shard in shards.values()
-        for height, receipt_millis in shard["receipt_millis"].items()
-        if receipt_millis // 1000 in quorum_seconds
-    ]
-    if not lags:
-        return None
-    lag_millis, name, height = max(lags)
-    if checks_latency and lag_millis > MAX_P99_MILLIS:
-        message = f"{name} lacked height={height} for {lag_millis} ms; expected at most {MAX_P99_MILLIS}"
-        violations.add_violation("reader_lag", message)
-    return lag_millis
+    expected_height = min((shard["blocks"][-1][0] for shard in shards.values() if shard["blocks"]), default=0)
+    for name, reader in readers.items():
+        height = max((block[0] for block in reader["blocks"]), default=0)
+        if height < expected_height:
+            violations.add_violation("reader_progress", f"{name} ends at height={height}; expected {expected_height}")
 
 
 def check_other_clients(scenario, orders, violations):
@@ -210,18 +122,10 @@ def check_other_clients(scenario, orders, violations):
             violations.add_violation("authentic_entry", f"{name} has unknown gateways of members={sorted(members)}")
 
 
-def is_voting_with_all_blocks(row):
-    return (
-        row["phase"] == "active"
-        and row["missing_block_height"] == "0"
-        and int(row["last_signed_round"]) >= int(row["quorum_round"]) - MAX_VOTING_LAG_ROUNDS
-    )
-
-
 def check_last_process(validator_index, samples, forkers, violations):
     """The validator's last process votes with the whole history, and knows every forker."""
     rows = [row for row in samples if row["start_unix_millis"] == samples[-1]["start_unix_millis"]]
-    if not any(map(is_voting_with_all_blocks, rows)):
+    if not any(timing.is_voting(row) and row["missing_block_height"] == "0" for row in rows):
         violations.add_violation("rejoined", f"validator={validator_index} ends with sample={rows[-1:]}")
     if unknown_forkers := forkers - {int(index) for row in rows for index in row["muted_validators"].split()}:
         violations.add_violation("muting", f"validator={validator_index} has not muted {sorted(unknown_forkers)}")
@@ -255,6 +159,7 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
     )
     check_other_clients(scenario, orders | readers, violations)
     check_completeness(scenario, shards, orders, violations)
+    check_readers(scenario, shards, readers, violations)
     for name, order in orders.items():
         if order["source_index"] in select_expected_validators(scenario):
             check_receipts(shards, name, order, violations)
@@ -268,8 +173,10 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         "block_count": check_blocks(records, violations),
         "rehashed_entry_count": sum(order["whole_entry_count"] for order in orders.values()),
         "signature_count": check_signatures(records, violations),
-        **check_latency(scenario, shards, checks_latency, violations),
-        "max_reader_lag_ms": check_readers(scenario, shards, readers, checks_latency, violations),
+        **timing.check_latency(scenario, shards, checks_latency, violations),
+        "max_reader_lag_ms": timing.check_reader_lag(scenario, shards, readers, checks_latency, violations),
+        **timing.check_block_time(scenario, shards, checks_latency, violations),
+        "max_rejoin_ms": timing.check_rejoin_times(scenario, shards, samples_by_validator, checks_latency, violations),
         "muted_validators": muted_validators,
         "max_heap_bytes": heap_bytes,
         "violations": {rule: {"promise": PROMISE_BY_RULE[rule]} | found for rule, found in violations.rules.items()},

@@ -2,10 +2,9 @@
 
 import random
 
-from comparison import FORKING_ACTIONS, LYING_ACTIONS
+from fault_schedule import DISK_LOSS_ACTIONS, FORKING_ACTIONS, LYING_ACTIONS
 
 DURATION_SECONDS = 30
-DISK_LOSS_ACTIONS = ["disk_wipe", "disk_rollback"]
 # Any number of validators may have these at once.
 TEMPORARY_ACTIONS = (
     "kill pause power_loss disk_full slow_disk clock_skew partition one_way_partition packet_loss gateway_restart"
@@ -29,7 +28,7 @@ def generate_scenario(seed):
     faults = []
     for validator_index in faulty_validators:
         if generator.random() < 1 / 3:
-            faults.append(draw_fault(generator.choice(DISK_LOSS_ACTIONS), [validator_index]))
+            faults.append(draw_fault(generator.choice(sorted(DISK_LOSS_ACTIONS)), [validator_index]))
         else:
             actions = set(generator.sample(sorted(LYING_ACTIONS), generator.randint(1, 3)))
             if actions & FORKING_ACTIONS:

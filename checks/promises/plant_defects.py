@@ -126,6 +126,20 @@ def delay_rows(line_type):
     return plant_defect
 
 
+def shift_origin(offset_millis):
+    """Misdates every receipt by the opposite offset."""
+
+    def plant_defect(rows):
+        row = rows[find_middle_row(rows, "origin")]
+        row[TIME] = str(int(row[TIME]) + offset_millis)
+
+    return plant_defect
+
+
+def add_refusal(rows):
+    rows.insert(-1, ["refuse", rows[find_rows(rows, "submit")[-1]][TIME], "0", "OVERLOADED"])
+
+
 # Name, record type, change, and the rules that must all report it.
 DEFECTS = [
     ("swapped entries", "order", swap_entries, {"merkle_proof", "durable_receipt"}),
@@ -146,7 +160,11 @@ DEFECTS = [
     ("payload never sent", "gateways", alter_field("submit", SUBMIT_PAYLOAD), {"authentic_entry"}),
     ("sequence never sent", "gateways", delete_row("submit"), {"authentic_entry"}),
     ("unknown client", "order", add_unknown_client, {"authentic_entry"}),
-    ("late receipts", "gateways", delay_rows("receipt"), {"latency"}),
+    ("late receipts", "gateways", delay_rows("receipt"), {"latency", "window_latency", "member_latency"}),
+    ("one refusal", "gateways", add_refusal, {"no_refusal"}),
+    ("postdated receipts", "gateways", shift_origin(-2000), {"block_time"}),
+    ("backdated receipts", "gateways", shift_origin(2000), {"block_time"}),
+    ("reader that stopped early", "reader", delete_last_block, {"reader_progress"}),
     ("late reader", "reader", delay_rows("time"), {"reader_lag"}),
     ("block that a reader skipped", "reader", delete_block, {"gapless_order"}),
     ("blocks that a reader swapped", "reader", swap_blocks, {"gapless_order"}),

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 import wire_format as wire
 
 LATENCY_BUCKET_MILLIS = 50
+MAX_P99_MILLIS = 3000
 # A whole checkpoint has 216 bytes, so a reduced record keeps a few and identifies the others by a fingerprint.
 KEPT_CHECKPOINT_COUNT = 24
 MAX_EXAMPLE_COUNT = 3
@@ -129,6 +130,17 @@ class GatewayReducer(Reducer):
         self.latencies = defaultdict(Counter)
         # By height: the arrival of the first receipt.
         self.receipt_millis = {}
+        self.origin_unix_millis = 0
+        # The most by which a receipt's timestamp follows its arrival.
+        self.postdated_millis = 0
+        # By the second of the scheduled send: the most by which a receipt's timestamp precedes that send.
+        self.backdated_millis: Counter[int] = Counter()
+        # By member and the second of the scheduled send: the counts of all receipts and of the late ones.
+        self.member_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        self.member_late_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
+
+    def read_origin(self, unix_millis):
+        self.origin_unix_millis = int(unix_millis)
 
     def read_start(self, _time_micros, gateway_index):
         self.get_stream(int(gateway_index))
@@ -167,8 +179,18 @@ class GatewayReducer(Reducer):
         if ((leaf.client_id, leaf.member_index), leaf.kind, leaf.payload_digest) != expected:
             self.violations.add_violation("authentic_entry", f"{subject} matches no open submission")
         else:
-            bucket_index = -((scheduled_micros - int(time_micros)) // (1000 * LATENCY_BUCKET_MILLIS))
-            self.latencies[scheduled_micros // 1_000_000][bucket_index * LATENCY_BUCKET_MILLIS] += 1
+            self.record_times(leaf.member_index, scheduled_micros, int(time_micros), header)
+
+    def record_times(self, member_index, scheduled_micros, arrival_micros, header):
+        seconds = scheduled_micros // 1_000_000
+        bucket_millis = -((scheduled_micros - arrival_micros) // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
+        self.latencies[seconds][bucket_millis] += 1
+        self.member_counts[member_index][seconds] += 1
+        if bucket_millis > MAX_P99_MILLIS:
+            self.member_late_counts[member_index][seconds] += 1
+        block_millis = header.timestamp_millis - self.origin_unix_millis
+        self.postdated_millis = max(self.postdated_millis, block_millis - arrival_micros // 1000)
+        self.backdated_millis[seconds] = max(self.backdated_millis[seconds], scheduled_micros // 1000 - block_millis)
 
     def create_summary(self):
         for gateway_index, submissions in self.open_submissions.items():
@@ -185,6 +207,11 @@ class GatewayReducer(Reducer):
             "refused_members": sorted(self.refused_members),
             "latencies": self.latencies,
             "receipt_millis": self.receipt_millis,
+            "origin_unix_millis": self.origin_unix_millis,
+            "postdated_millis": self.postdated_millis,
+            "backdated_millis": self.backdated_millis,
+            "member_counts": self.member_counts,
+            "member_late_counts": self.member_late_counts,
         }
 
 

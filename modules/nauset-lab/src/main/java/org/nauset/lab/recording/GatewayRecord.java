@@ -26,6 +26,11 @@ public final class GatewayRecord implements AutoCloseable {
         return RecordFile.isSampled(gatewayIndex, stride);
     }
 
+    /** Records the wall-clock time from which all other times count. */
+    public void writeOrigin(long unixMillis) {
+        file.writeLine("origin", unixMillis);
+    }
+
     public void writeStart(long timeMicros, int gatewayIndex) {
         file.writeLine("start", timeMicros, gatewayIndex);
     }

@@ -1,0 +1,59 @@
+"""Which validators a scenario's faults impair, and when. Times are seconds from the end of the warm-up."""
+
+import math
+
+FORKING_ACTIONS = {"fork", "fork_bomb", "staggered_fork"}
+LYING_ACTIONS = FORKING_ACTIONS | set(
+    """withhold split_votes censor forge bad_shares false_response flood silent_relay censor_gateways censor_sequences
+    slow_service false_refusal withhold_receipts forged_copies unordered_copies alternate_enrolments""".split()
+)
+DISK_LOSS_ACTIONS = {"disk_wipe", "disk_rollback"}
+STOPPING_ACTIONS = DISK_LOSS_ACTIONS | {"kill", "pause", "power_loss"}
+OUTAGE_ACTIONS = STOPPING_ACTIONS | {"disk_full", "partition", "one_way_partition"}
+# A restarted validator has this long to vote again.
+REJOIN_SECONDS = 10
+
+
+def select_validators(scenario, actions, is_selected=lambda fault: True):
+    faults = (fault for fault in scenario.get("faults", []) if fault["action"] in actions and is_selected(fault))
+    return {validator_index for fault in faults for validator_index in fault.get("validators", [])}
+
+
+def get_end_seconds(fault):
+    return math.inf if fault.get("until_seconds") is None else fault["until_seconds"]
+
+
+def select_expected_validators(scenario):
+    """Returns the honest validators that run at the end."""
+    stopped = select_validators(scenario, STOPPING_ACTIONS, lambda fault: get_end_seconds(fault) == math.inf)
+    return set(range(scenario["validator_count"])) - select_validators(scenario, LYING_ACTIONS) - stopped
+
+
+def select_impaired_validators(scenario, seconds):
+    """Returns the liars, and the validators that have an outage or are rejoining after one."""
+    return select_validators(scenario, LYING_ACTIONS) | select_validators(
+        scenario,
+        OUTAGE_ACTIONS,
+        lambda fault: fault["at_seconds"] <= seconds <= get_end_seconds(fault) + REJOIN_SECONDS,
+    )
+
+
+def select_skewed_validators(scenario, from_seconds, until_seconds):
+    return select_validators(
+        scenario,
+        {"clock_skew"},
+        lambda fault: fault["at_seconds"] <= until_seconds and from_seconds <= get_end_seconds(fault),
+    )
+
+
+def has_quorum(scenario, seconds):
+    return len(select_impaired_validators(scenario, seconds)) <= (scenario["validator_count"] - 1) // 3
+
+
+def has_correct_clock_majority(scenario):
+    """True if, whenever a clock is skewed, more than half of the validators are unimpaired and have correct clocks."""
+    for seconds in (fault["at_seconds"] for fault in scenario.get("faults", [])):
+        skewed = select_skewed_validators(scenario, seconds - 1, seconds)
+        if skewed and 2 * len(skewed | select_impaired_validators(scenario, seconds)) >= scenario["validator_count"]:
+            return False
+    return True

@@ -19,6 +19,10 @@ abstract class Download {
     long initialReceivedBytes;
     /** When the reply was first seen arriving, or Long.MAX_VALUE. */
     long arrivalMillis;
+    /** When the reply was last seen arriving, and its size by then. */
+    long progressMillis;
+
+    long progressBytes;
 
     Download(int peer) {
         this.peer = peer;

@@ -122,6 +122,8 @@ final class SyncSources {
         download.requestId = requestIds.nextLong();
         download.requestMillis = context.getNowMillis();
         download.arrivalMillis = Long.MAX_VALUE;
+        download.progressMillis = download.requestMillis;
+        download.progressBytes = 0;
         download.initialReceivedBytes = context.ports().network().getReceivedBulkBytes(download.peer);
         context.ports().network().send(download.peer, requestFactory.apply(download.requestId));
     }
@@ -145,7 +147,8 @@ final class SyncSources {
     long computeWaitMillis(Download download, long maxTransferMillis) {
         long bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, getFastestRate() / MAX_SLOWDOWN_FACTOR);
         long transferMillis = Math.min(countReceivedBytes(download) / bytesPerMillisecond, maxTransferMillis);
-        return context.getNowMillis() - download.requestMillis - transferMillis;
+        // A reply that has stopped arriving was probably lost with its connection.
+        return context.getNowMillis() - Math.min(download.requestMillis + transferMillis, download.progressMillis);
     }
 
     /** True if recent replies of several sources arrived slowly and none much faster, so the own link is the limit. */
@@ -186,7 +189,10 @@ final class SyncSources {
 
     private void measureTransfer(Download download) {
         long nowMillis = context.getNowMillis();
-        if (download.state == Download.State.AWAITING_REPLY && countReceivedBytes(download) >= ARRIVAL_BYTES) {
+        if (download.state == Download.State.AWAITING_REPLY
+                && countReceivedBytes(download) >= download.progressBytes + ARRIVAL_BYTES) {
+            download.progressBytes = countReceivedBytes(download);
+            download.progressMillis = nowMillis;
             download.arrivalMillis = Math.min(download.arrivalMillis, nowMillis);
             if (nowMillis - download.arrivalMillis >= SLOW_TRANSFER_MILLIS) {
                 Source source = sources.get(download.peer);

@@ -27,6 +27,10 @@ public final class ArchiveChecker {
             LongRanges dataHeights,
             LongRanges archiveHeights,
             LongRanges keptHeights) {
+        LongRanges getIntactHeights() {
+            return dataHeights.intersect(getRetainedHeights()).unite(archiveHeights);
+        }
+
         /** The heights that belong in the data directory. Files may outlast their removal by retention. */
         LongRanges getRetainedHeights() {
             return settings.retentionBytes() == StoreSettings.UNLIMITED_RETENTION
@@ -41,10 +45,7 @@ public final class ArchiveChecker {
     public ArchiveChecker(List<Holder> holders, long lastHeight) {
         this.lastHeight = lastHeight;
         recoverableHeights = holders.stream()
-                .map(holder -> holder.dataHeights()
-                        .intersect(holder.getRetainedHeights())
-                        .unite(holder.archiveHeights())
-                        .unite(holder.keptHeights()))
+                .map(holder -> holder.getIntactHeights().unite(holder.keptHeights()))
                 .reduce(LongRanges.EMPTY, LongRanges::unite)
                 .intersect(LongRanges.of(1, lastHeight));
     }
@@ -60,8 +61,8 @@ public final class ArchiveChecker {
         LongRanges archiveGaps = recoverableHeights
                 .intersect(LongRanges.of(1, lastArchivedHeight))
                 .subtract(holder.archiveHeights());
-        LongRanges unservedHeights =
-                selectServedHeights(holder).subtract(holder.blocks().getStoredHeights());
+        LongRanges unservedHeights = selectServedHeights(holder)
+                .subtract(holder.blocks().getStoredHeights().intersect(holder.getIntactHeights()));
         return dataGaps.unite(archiveGaps).unite(unservedHeights).isEmpty()
                 ? null
                 : new InvariantViolation(

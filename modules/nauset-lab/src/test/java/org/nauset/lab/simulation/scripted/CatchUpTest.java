@@ -59,19 +59,20 @@ class CatchUpTest {
             // 13 rounds of a busy creator's units.
             script.tuning = new CoreTuning(true, 0, 128L << 20, 3_600_000);
         });
-        cluster.stopValidator(0);
         List<Integer> loadedPeers =
                 IntStream.rangeClosed(1, loadedCount).boxed().toList();
         IntConsumer load = millis -> cluster.runByteLoad(millis, 340 * loadedCount, loadedPeers);
-        load.accept(outageMillis);
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0
+                && delivery.message() instanceof UnitMessage message
+                && loadedPeers.contains(message.unit().getHeader().creator()));
         // Eight sources supply half of the cluster's rate, and a snapshot takes 8 rounds.
         cluster.delayDeliveries(delivery -> switch (delivery.message()) {
             case BlockReply reply -> 800L * reply.parts().size();
             case SnapshotReply _ -> 400;
             default -> 0;
         });
+        load.accept(outageMillis);
         cluster.dropDeliveries(delivery -> delivery.sender() == 0 && delivery.message() instanceof FetchRequest);
-        cluster.startValidator(0);
 
         load.accept(4000);
 
@@ -91,6 +92,22 @@ class CatchUpTest {
         cluster.startValidator(0);
 
         cluster.waitUntil("height=" + height, () -> cluster.getStatus(0).certifiedHeight() >= height);
+    }
+
+    @Test
+    void replyThatStopsArrivingTimesOut() {
+        ScriptedCluster cluster = createCluster(4, 1000);
+        long height = leaveValidatorBehind(cluster, 2000, 4000);
+        // The bytes of each reply are received, but the reply is not.
+        cluster.dropDeliveries(
+                delivery -> delivery.message() instanceof UnitMessage || delivery.message() instanceof BlockReply);
+        cluster.startValidator(0);
+        cluster.runFor(1000);
+
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof UnitMessage);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isEqualTo(height);
     }
 
     @Test

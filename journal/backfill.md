@@ -11,7 +11,7 @@ pass on real processes.
 
 | Option | Verdict |
 |---|---|
-| When no peer claims a missing height | One liar keeps it open for ever. This is the planted bug `trust-false-claims`. |
+| When no peer claims a missing height | One liar keeps it open for ever. |
 | Request only what f + 1 peers claim | The last copy, at the one member with an archive, would never be fetched |
 | Refute claims height by height | A liar claims millions |
 | Discredit a peer after three failures | A 0.1.0 peer with a gap fails up to 63 times before a request starts at a block that it has |
@@ -33,5 +33,9 @@ The former check excused any block that retention had removed somewhere and that
 last copy looks like. The simulator now records what each validator must keep, and subtracts only what an injected fault destroyed, by
 reading the directory offline before and after the fault. The final comparison also reads offline, so that the checker's own reads cannot
 find the damage in place of the scrub.
+
+That alone missed a planted retention bug in 1,868 seeds, because peers replace what one validator discards. `kept_blocks` therefore checks
+each validator's own files when the faults end. A planted bug that trusts false claims was dropped: it failed 4 of 5,000 seeds, and none of 1,700
+after liars were made to claim every block. Presumably a liar, a wipe and pruning peers rarely coincide. `BackfillTest` covers that case.
 
 The first 3,300 seeds lost no block. Two failed because a read error on an index was reported as damage and ended the process.

@@ -37,6 +37,26 @@ Each rule was then removed by itself from `CatchUpTest`, which now has that skew
 | The second request for the next block; the pause at the store's backlog | Each fails its own test |
 | Not attesting to rounds below the catch-up height | None, because those units are now attested already. Deleted. |
 
+## That was not enough on hosts
+
+At 220,000/s on 64 hosts, 11 validators fell behind in the cold start and never rejoined. They downloaded at about half of the cluster's
+rate, installed a snapshot whenever they were 74 blocks behind, and lost again. By estimate the pending units held 13 to 20 rounds, and
+always the oldest, so the rounds after a snapshot were missing. The wrong guess had been that held rounds and downloads together outrun the cluster.
+
+A snapshot whose following rounds are held needs no download at all. `CatchUpTest` reproduces the case with 13 validators, 13 rounds of
+pending units and downloads at half the rate. In its first form, with four outages of a stopped validator:
+
+| Code | Outages after which it signs within 4 s |
+|---|---|
+| None of the three changes | 0 of 4 |
+| All three | 4 |
+| Without dropping the rounds below the nearest snapshot first | 1 |
+| Without requesting that snapshot as soon as a peer has it | 0 |
+| Without twice the space for pending units while the DAG lags | 0 |
+
+A round now also counts as held with half of a quorum attested, because under overload many units lack attestations everywhere. That
+change is by reasoning only. A variant of the test then showed that the bytes of a lost reply extended its timeout by up to a minute.
+
 ## Rejected, without being built
 
 | Option | Reason |
@@ -48,7 +68,7 @@ Each rule was then removed by itself from `CatchUpTest`, which now has that skew
 
 ## Still open
 
-- None of this has run on hosts at 180,000/s.
+- The rejoin at a snapshot has run only in simulation.
 - A validator that is not far behind requests the next block again after 3.6 s even if it is arriving, because the cluster may be waiting
   for it and a liar could otherwise stretch one reply over a minute.
 - Five liars that are asked at the same time can fake a slow link while honest replies are small. If f validators also report low heights,

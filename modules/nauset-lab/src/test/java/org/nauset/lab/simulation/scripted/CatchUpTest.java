@@ -49,9 +49,9 @@ class CatchUpTest {
 
     /** The outages end at different points between two snapshots. With f busy creators or fewer, a quorum of every round is held. */
     @ParameterizedTest
-    @CsvSource({"2100, 3", "3300, 3", "1500, 5", "2700, 5"})
+    @CsvSource({"2100, 3, 800", "2700, 5, 800", "1500, 3, 60000", "3300, 5, 60000"})
     void validatorRejoinsAtASnapshotWhenDownloadsAreSlowerThanTheClusterAndFewRoundsCanWait(
-            int outageMillis, int loadedCount) {
+            int outageMillis, int loadedCount, long blockMillis) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.snapshotInterval = 50;
             script.validatorCount = 13;
@@ -65,9 +65,9 @@ class CatchUpTest {
         cluster.dropDeliveries(delivery -> delivery.recipient() == 0
                 && delivery.message() instanceof UnitMessage message
                 && loadedPeers.contains(message.unit().getHeader().creator()));
-        // Eight sources supply half of the cluster's rate, and a snapshot takes 8 rounds.
+        // At 800 ms per block, eight sources supply half of the cluster's rate. A snapshot takes 8 rounds.
         cluster.delayDeliveries(delivery -> switch (delivery.message()) {
-            case BlockReply reply -> 800L * reply.parts().size();
+            case BlockReply reply -> blockMillis * reply.parts().size();
             case SnapshotReply _ -> 400;
             default -> 0;
         });

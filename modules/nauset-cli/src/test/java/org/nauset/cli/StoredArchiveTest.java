@@ -138,10 +138,10 @@ class StoredArchiveTest {
         assertThat(runAudit("verify")).isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("audit.json")));
         String gatewayId = readFixtureJson("receipt.json").get("gateway").asText();
         Path payloadFile = directory.resolve("payload");
+        Files.deleteIfExists(payloadFile);
         assertThat(runAudit("receipt", "--gateway", gatewayId, "--sequence", 0, "--payload-output", payloadFile))
                 .isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("receipt.json")));
         assertThat(payloadFile).hasContent("0".repeat(2000));
-        Files.delete(payloadFile);
     }
 
     private String runAudit(Object... options) throws Exception {

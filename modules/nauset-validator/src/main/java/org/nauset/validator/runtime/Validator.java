@@ -57,6 +57,7 @@ public final class Validator implements AutoCloseable {
                 .daemon()
                 .start(() -> {
                     try (Validator validator = start(config, extensions, termination)) {
+                        HeapPreToucher.startThread();
                         validator.waitForFailure();
                     }
                     LOGGER.info("validatorIndex={} has stopped", config.validatorIndex());

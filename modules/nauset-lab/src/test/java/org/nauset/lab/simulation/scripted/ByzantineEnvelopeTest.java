@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.UnitMessage;
@@ -86,6 +89,30 @@ class ByzantineEnvelopeTest {
         assertThatThrownBy(() -> cluster.waitForHeight(height + 20))
                 .isInstanceOf(InvariantViolation.class)
                 .hasMessageStartingWith("agreement");
+    }
+
+    /** A pending key is used before its enrolment is judged. These are of small order, off the curve and non-canonical. */
+    @ParameterizedTest
+    @CsvSource({"01, 00", "02, 00", "ff, ff"})
+    void instructionUnderAnInadmissiblePendingKeyAddsNoEntry(String firstByte, String otherByte) {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.suite = SignatureSuite.NATIVE;
+            script.byzantineIndexes = List.of(3);
+        });
+        ClientIdentity gateway = new ClientIdentity(
+                ClientRole.GATEWAY, 3, Bytes.wrap(HexFormat.of().parseHex(firstByte + otherByte.repeat(31))));
+        List<Envelope> envelopes = List.of(
+                Envelope.signRegistration(
+                        cluster.getSigningContext(), cluster.keys.memberKeys().get(3), EntryKind.ENROLMENT, gateway),
+                Envelope.createUnsigned(
+                        EntryKind.INSTRUCTION, /* isOrdered= */ false, gateway.computeId(), 0, List.of(Bytes.EMPTY)));
+        UnitMessage unit = cluster.getByzantinePeer(3).signUnit(cluster.pauseRounds(), UnitPayload.encode(envelopes));
+        linkUnit(cluster, unit);
+        cluster.resumeRounds();
+
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(8);
+        assertThat(ScriptedCluster.findOrderingHeight(blocks, unit)).isPositive();
+        assertThat(ScriptedCluster.listEntries(blocks)).isEmpty();
     }
 
     @Test

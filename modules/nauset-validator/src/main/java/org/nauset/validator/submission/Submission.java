@@ -13,7 +13,9 @@ final class Submission implements Comparable<Submission> {
     final int memberIndex;
     final int cost;
     final long acceptedMillis;
-    final EnvelopeRun run;
+    /** Changes only while this submission is not queued. */
+    EnvelopeRun run;
+
     boolean wasHeld;
 
     private final long arrivalIndex;

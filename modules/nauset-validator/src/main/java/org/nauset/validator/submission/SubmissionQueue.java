@@ -168,7 +168,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         List<Envelope> envelopes;
         List<Submission> finalSubmissions;
         synchronized (this) {
-            held.endHolds(ancestry, this::queueSubmission);
+            held.endHolds(ancestry, this::queueHeldSubmission);
             envelopes = fillUnit(ancestry);
             finalSubmissions = held.takeFinalSubmissions();
             omittedCount += finalSubmissions.size();
@@ -275,6 +275,14 @@ public final class SubmissionQueue implements EnvelopeQueue {
         queued.addSubmission(submission);
         shares.recordQueued(submission);
         gatewayShares.recordQueued(submission);
+    }
+
+    /** Holding frees queue capacity, so with their first finish times, many units of one member would precede all others. */
+    private void queueHeldSubmission(Submission submission) {
+        double finishTime = shares.assignFinishTime(submission.memberIndex, submission.cost);
+        submission.run = new EnvelopeRun(finishTime, clock.getMonotonicMillis(), /* isReleased= */ true);
+        submission.run.addCost(submission.cost);
+        queueSubmission(submission);
     }
 
     private List<Envelope> fillUnit(UnitAncestry ancestry) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -177,6 +178,30 @@ final class SubmissionQueueTest {
 
         ancestry.copies.put(envelope, () -> true);
         assertThat(queue.takeEnvelopes(ancestry)).containsExactly(envelope);
+    }
+
+    /** A member's gateway can create false copies itself: ordered envelopes above a gap are validly signed and skipped. */
+    @Test
+    void envelopesWhoseCopiesFailDoNotPrecedeOtherMembers() {
+        AtomicBoolean isPending = new AtomicBoolean(true);
+        long sequence = 0;
+        for (int round = 0; round < 7; round++) {
+            Envelope envelope;
+            do {
+                envelope = envelopes.createEnvelope(0, sequence++, 1, 30_000);
+                ancestry.copies.put(envelope, isPending::get);
+            } while (submitEnvelope(envelope) == AdmissionResult.ACCEPTED);
+            assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+        }
+        isPending.set(false);
+        Envelope payment = envelopes.createEnvelope(OWN_INDEX, 0, 1, 300);
+        assertThat(submitEnvelope(payment)).isEqualTo(AdmissionResult.ACCEPTED);
+
+        int unitCount = 1;
+        while (!queue.takeEnvelopes(ancestry).contains(payment)) {
+            unitCount++;
+        }
+        assertThat(unitCount).isOne();
     }
 
     @Test

@@ -12,8 +12,14 @@ public record Unit(SignedHeader signedHeader, Bytes payload) {
     }
 
     public void write(ByteWriter writer) {
+        writePayloadPrefix(writer);
+        writer.writeFixedBytes(payload);
+    }
+
+    /** Writes the part of the encoding that precedes the payload's bytes. */
+    public void writePayloadPrefix(ByteWriter writer) {
         signedHeader.write(writer);
-        writer.writeBytes(payload);
+        writer.writeInt(payload.getLength());
     }
 
     public UnitHeader getHeader() {

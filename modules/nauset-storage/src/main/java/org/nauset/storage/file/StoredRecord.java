@@ -23,16 +23,23 @@ public record StoredRecord(long location, Bytes encoded) {
     /** @param expectedBodyBytes sizes the buffer; the body may be longer */
     public static StoredRecord encode(
             RecordType type, long location, int expectedBodyBytes, Consumer<ByteWriter> bodyWriter) {
-        ByteWriter writer = new ByteWriter(OVERHEAD_BYTES + expectedBodyBytes)
-                .writeUnsignedByte(type.getCode())
-                .writeLong(0);
+        ByteWriter writer = startHeader(type, new ByteWriter(OVERHEAD_BYTES + expectedBodyBytes));
         bodyWriter.accept(writer);
         Bytes encoded = writer.writeInt(0).toBytes();
-        ByteBuffer buffer = encoded.toByteBuffer();
-        buffer.putInt(LENGTH_OFFSET, encoded.getLength() - OVERHEAD_BYTES);
-        buffer.putInt(HEADER_CHECKSUM_OFFSET, computeHeaderChecksum(location, encoded));
-        buffer.putInt(encoded.getLength() - Integer.BYTES, computeChecksum(encoded));
+        completeHeader(location, encoded, encoded.getLength());
+        encoded.toByteBuffer().putInt(encoded.getLength() - Integer.BYTES, computeChecksum(encoded));
         return new StoredRecord(location, encoded);
+    }
+
+    static ByteWriter startHeader(RecordType type, ByteWriter writer) {
+        return writer.writeUnsignedByte(type.getCode()).writeLong(0);
+    }
+
+    /** Sets the length and the checksum of the header at the start of prefix. */
+    static void completeHeader(long location, Bytes prefix, int recordBytes) {
+        ByteBuffer buffer = prefix.toByteBuffer();
+        buffer.putInt(LENGTH_OFFSET, recordBytes - OVERHEAD_BYTES);
+        buffer.putInt(HEADER_CHECKSUM_OFFSET, computeHeaderChecksum(location, prefix));
     }
 
     /** The size of the record that starts with header, or -1 if header is incomplete or invalid. */

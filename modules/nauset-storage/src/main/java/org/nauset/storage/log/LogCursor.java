@@ -8,13 +8,14 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordFile;
+import org.nauset.storage.file.SplitRecord;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoredRecord;
 
 /** Reads records by location for one thread. It holds at most one file open, and none after {@link #close}. */
 public final class LogCursor implements Closeable {
     private final StoreFiles files;
-    private final Map<Long, StoredRecord> unwrittenRecords;
+    private final Map<Long, SplitRecord> unwrittenRecords;
     private @Nullable RecordFile openFile;
     private long openSegment;
 
@@ -23,15 +24,15 @@ public final class LogCursor implements Closeable {
         this(files, Map.of());
     }
 
-    LogCursor(StoreFiles files, Map<Long, StoredRecord> unwrittenRecords) {
+    LogCursor(StoreFiles files, Map<Long, SplitRecord> unwrittenRecords) {
         this.files = files;
         this.unwrittenRecords = unwrittenRecords;
     }
 
     public StoredRecord readRecord(long location) throws IOException {
-        StoredRecord unwrittenRecord = unwrittenRecords.get(location);
+        SplitRecord unwrittenRecord = unwrittenRecords.get(location);
         if (unwrittenRecord != null) {
-            return unwrittenRecord;
+            return unwrittenRecord.joinParts();
         }
         return openSegmentOf(location).readRecord(Locations.getOffset(location));
     }

@@ -18,6 +18,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
+import org.nauset.storage.file.SplitRecord;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.file.StoredRecord;
@@ -46,7 +47,7 @@ public final class LogWriter {
     private final StoreTasks tasks;
 
     /** The core bounds both queues through {@link #getBacklogBytes}. */
-    private final NavigableMap<Long, StoredRecord> unwrittenRecords = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, SplitRecord> unwrittenRecords = new ConcurrentSkipListMap<>();
 
     private final Queue<SyncWaiter> syncWaiters = new ConcurrentLinkedQueue<>();
     private final Set<Long> heldLocations = ConcurrentHashMap.newKeySet();
@@ -56,7 +57,9 @@ public final class LogWriter {
 
     private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
     private final AtomicBoolean isSyncScheduled = new AtomicBoolean();
-    private final ByteBuffer mergeBuffer = ByteBuffer.allocate(MERGE_BUFFER_BYTES);
+
+    /** Grows to the largest unit record. Only the write executor uses it. */
+    private ByteBuffer mergeBuffer = ByteBuffer.allocate(MERGE_BUFFER_BYTES);
 
     private long endLocation;
     private long announcedBytes;
@@ -78,9 +81,14 @@ public final class LogWriter {
 
     /** Returns the record's location. */
     public long appendRecord(RecordType type, int expectedBodyBytes, Consumer<ByteWriter> bodyWriter) {
-        StoredRecord record = StoredRecord.encode(type, endLocation, expectedBodyBytes, bodyWriter);
+        return appendRecord(
+                SplitRecord.wrapRecord(StoredRecord.encode(type, endLocation, expectedBodyBytes, bodyWriter)));
+    }
+
+    /** The record must be encoded for {@link #getEndLocation}. */
+    long appendRecord(SplitRecord record) {
         endLocation = record.getEndLocation();
-        long totalBytes = appendedBytes + record.encoded().getLength();
+        long totalBytes = appendedBytes + record.getLength();
         appendedBytes = totalBytes;
         unwrittenRecords.put(record.location(), record);
         if (totalBytes - announcedBytes >= WAKE_UP_BYTES) {
@@ -172,7 +180,7 @@ public final class LogWriter {
 
     private void writeRecords() throws IOException {
         isWriteScheduled.set(false);
-        for (List<StoredRecord> batch = collectBatch(); !batch.isEmpty(); batch = collectBatch()) {
+        for (List<SplitRecord> batch = collectBatch(); !batch.isEmpty(); batch = collectBatch()) {
             writeBatch(batch);
             if (written.totalBytes() - syncStartedBytes >= MAX_UNSYNCED_BYTES) {
                 scheduleSync();
@@ -184,11 +192,11 @@ public final class LogWriter {
     }
 
     /** The oldest unwritten record, and as many adjacent ones as fit the merge buffer with it. */
-    private List<StoredRecord> collectBatch() {
-        List<StoredRecord> batch = new ArrayList<>();
+    private List<SplitRecord> collectBatch() {
+        List<SplitRecord> batch = new ArrayList<>();
         long batchBytes = 0;
-        for (StoredRecord record : unwrittenRecords.values()) {
-            batchBytes += record.encoded().getLength();
+        for (SplitRecord record : unwrittenRecords.values()) {
+            batchBytes += record.getLength();
             boolean isMergeable = batch.isEmpty()
                     || (batchBytes <= MERGE_BUFFER_BYTES && batch.getLast().getEndLocation() == record.location());
             if (!isMergeable || heldLocations.contains(record.location())) {
@@ -199,11 +207,14 @@ public final class LogWriter {
         return batch;
     }
 
-    private void writeBatch(List<StoredRecord> batch) throws IOException {
-        Bytes content = batch.getFirst().encoded();
-        if (batch.size() > 1) {
+    private void writeBatch(List<SplitRecord> batch) throws IOException {
+        Bytes content = batch.getFirst().prefix();
+        if (batch.size() > 1 || !batch.getFirst().isContiguous()) {
+            if (batch.getFirst().getLength() > mergeBuffer.capacity()) {
+                mergeBuffer = ByteBuffer.allocate(batch.getFirst().getLength());
+            }
             mergeBuffer.clear();
-            batch.forEach(record -> mergeBuffer.put(record.encoded().toByteBuffer()));
+            batch.forEach(record -> record.copyInto(mergeBuffer));
             content = Bytes.wrap(mergeBuffer.array()).slice(0, mergeBuffer.position());
         }
         long location = batch.getFirst().location();

@@ -4,6 +4,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.envelope.EntryKind;
 
 /** One final entry with its payload; the other fields are those of {@link EntryLeaf}. */
@@ -36,6 +37,12 @@ public record Entry(
 
     public int getEncodedBytes() {
         return OVERHEAD_BYTES + payload.getLength();
+    }
+
+    /** Writes the encoding of {@link #computeLeaf} without allocating an object. */
+    void writeLeaf(ByteWriter writer) {
+        EntryLeaf.writeFields(writer, position, kind, memberIndex, clientId, ordinal, sequence);
+        Digest.computeInto(writer, Domain.PAYLOAD, payload, 0, payload.getLength());
     }
 
     /** Hashes the payload. */

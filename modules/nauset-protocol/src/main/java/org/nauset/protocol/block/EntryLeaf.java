@@ -41,13 +41,25 @@ public record EntryLeaf(
     }
 
     public void write(ByteWriter writer) {
+        writeFields(writer, position, kind, memberIndex, clientId, ordinal, sequence);
+        writer.writeDigest(payloadDigest);
+    }
+
+    /** Writes the fields that precede the payload digest. */
+    static void writeFields(
+            ByteWriter writer,
+            long position,
+            EntryKind kind,
+            int memberIndex,
+            Digest clientId,
+            long ordinal,
+            long sequence) {
         writer.writeLong(position)
                 .writeUnsignedByte(kind.getCode())
                 .writeUnsignedShort(memberIndex)
                 .writeDigest(clientId)
                 .writeLong(ordinal)
-                .writeLong(sequence)
-                .writeDigest(payloadDigest);
+                .writeLong(sequence);
     }
 
     public Digest computeDigest() {

@@ -30,12 +30,12 @@ public final class MerkleTree {
         ByteWriter writer = new ByteWriter(Math.multiplyExact(leafCount, EntryLeaf.SIZE_BYTES + Digest.SIZE_BYTES)
                 + Math.min(leafCount, Integer.SIZE) * Digest.SIZE_BYTES);
         for (Entry entry : entries) {
-            entry.computeLeaf().write(writer);
+            entry.writeLeaf(writer);
         }
         Bytes leaves = writer.toBytes();
         ByteWriter leafDigests = new ByteWriter(leafCount * Digest.SIZE_BYTES);
         for (int index = 0; index < leafCount; index++) {
-            leafDigests.writeDigest(Digest.compute(Domain.LEAF, sliceLeaf(leaves, index)));
+            Digest.computeInto(leafDigests, Domain.LEAF, leaves, index * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
         }
         Bytes level = leafDigests.toBytes();
         while (level.getLength() > Digest.SIZE_BYTES) {
@@ -114,7 +114,7 @@ public final class MerkleTree {
         int startOffset = writer.getLength();
         int offset = 0;
         for (; offset + pairBytes <= level.getLength(); offset += pairBytes) {
-            writer.writeDigest(Digest.compute(Domain.NODE, level.slice(offset, pairBytes)));
+            Digest.computeInto(writer, Domain.NODE, level, offset, pairBytes);
         }
         writer.writeFixedBytes(level.slice(offset, level.getLength() - offset));
         return writer.toBytes().slice(startOffset, writer.getLength() - startOffset);

@@ -1,14 +1,34 @@
 package org.nauset.protocol.encoding;
 
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Objects;
 
 /** A SHA-256 digest as four big-endian words. The order is that of the unsigned bytes. */
 public record Digest(long word0, long word1, long word2, long word3) implements Comparable<Digest> {
     public static final int SIZE_BYTES = 32;
     public static final Digest ZERO = new Digest(0, 0, 0, 0);
 
-    private static final ThreadLocal<MessageDigest> SHA256 = ThreadLocal.withInitial(Digest::createSha256);
+    private static final ThreadLocal<Hasher> HASHERS = ThreadLocal.withInitial(Hasher::new);
+
+    private static final class Hasher {
+        private final MessageDigest sha256 = createSha256();
+        private final Bytes output = Bytes.wrap(new byte[SIZE_BYTES]);
+
+        /** The next call overwrites the result. */
+        Bytes computeHash(Bytes prefix, Bytes content, int start, int length) {
+            Objects.checkFromIndexSize(start, length, content.getLength());
+            sha256.update(prefix.getArray(), prefix.getOffset(), prefix.getLength());
+            sha256.update(content.getArray(), content.getOffset() + start, length);
+            try {
+                sha256.digest(output.getArray(), 0, SIZE_BYTES);
+            } catch (DigestException exception) {
+                throw new IllegalStateException("SHA-256 does not fit outputBytes=" + SIZE_BYTES, exception);
+            }
+            return output;
+        }
+    }
 
     /** SHA-256 of the domain's tag followed by content. */
     public static Digest compute(Domain domain, Bytes content) {
@@ -17,10 +37,16 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
 
     /** SHA-256 of prefix followed by content. */
     public static Digest computeSha256(Bytes prefix, Bytes content) {
-        MessageDigest sha256 = SHA256.get();
-        sha256.update(prefix.getArray(), prefix.getOffset(), prefix.getLength());
-        sha256.update(content.getArray(), content.getOffset(), content.getLength());
-        return readFrom(sha256.digest(), 0);
+        return readFrom(
+                HASHERS.get()
+                        .computeHash(prefix, content, 0, content.getLength())
+                        .getArray(),
+                0);
+    }
+
+    /** Writes the result of {@link #compute} for a range of content, without allocating an object. */
+    public static void computeInto(ByteWriter writer, Domain domain, Bytes content, int start, int length) {
+        writer.writeFixedBytes(HASHERS.get().computeHash(domain.getTag(), content, start, length));
     }
 
     /** @throws MalformedException unless bytes has exactly 32 bytes */

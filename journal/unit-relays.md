@@ -86,7 +86,9 @@ One seed had 3,993, which looked like a lost share. It was a vote that the coin 
 | Ask a failed source once per second | 1,210; 1,230 | 2,486; 2,678 | 11 to 17% fewer, but an honest peer can be marked too |
 
 On 64 hosts, the worst 10 s of that mix had a p99 of 7.4 s before the failed sources, and 3.2 s after all these changes and others in the
-client. The hosts then used 3.5 of 4 cores at the onset. A profile of the consensus thread in the simulator showed no dominant cost.
+client. A second run had 3.6 s. At its onset the consensus thread used at most 0.4 cores on three sampled hosts, and a profile in the simulator
+showed no dominant cost in it. The compiler used about 0.8 cores, and each of the three had one collection of about 0.4 s of CPU time, at a
+different moment. Every round waits for whichever of the 43 is paused.
 
 ## Proven forgers
 

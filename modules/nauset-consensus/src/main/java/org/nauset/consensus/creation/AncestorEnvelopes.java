@@ -31,8 +31,15 @@ public final class AncestorEnvelopes implements UnitAncestry {
     /** Bounds the work for one own unit after this validator has skipped rounds. */
     private static final int MAX_UNITS_PER_CREATOR = 3;
 
+    /** Bounds the search for a copy. A copy beyond it only costs a duplicate. */
+    private static final int MAX_RANGES_PER_GATEWAY = 128;
+
+    /** @param rangeCount the length of the list from this range on */
     private record SequenceRange(
-            long firstSequence, long endSequence, @Nullable SequenceRange next) {}
+            long firstSequence,
+            long endSequence,
+            int rangeCount,
+            @Nullable SequenceRange next) {}
 
     /** The ancestors that one own unit has added. */
     private final class Generation implements Copy {
@@ -51,9 +58,13 @@ public final class AncestorEnvelopes implements UnitAncestry {
 
         void addEnvelope(Envelope envelope) {
             if (!envelope.getKind().isRegistration()) {
-                rangesByGateway.compute(
-                        envelope.getClientId(),
-                        (_, next) -> new SequenceRange(envelope.getFirstSequence(), envelope.getEndSequence(), next));
+                rangesByGateway.compute(envelope.getClientId(), (_, next) -> {
+                    int rangeCount = next == null ? 1 : next.rangeCount() + 1;
+                    return rangeCount > MAX_RANGES_PER_GATEWAY
+                            ? next
+                            : new SequenceRange(
+                                    envelope.getFirstSequence(), envelope.getEndSequence(), rangeCount, next);
+                });
             }
         }
 

@@ -36,8 +36,8 @@ def generate_scenario(seed):
                 actions.discard("unordered_copies")
             for action in sorted(actions):
                 faults.append({"action": action, "at_seconds": 0, "validators": [validator_index]})
-                if action in ("fork", "staggered_fork"):
-                    # Two variants stay unnoticed if no honest validator links both, as when their creator also forges.
+                if action in ("fork", "staggered_fork") and actions & {"forge", "forged_copies", "withhold"}:
+                    # Honest validators may not link both of two variants, and then no proof exists.
                     faults[-1]["conflicting_unit_count"] = 100
     for action in generator.choices(TEMPORARY_ACTIONS, k=TEMPORARY_FAULT_COUNT):
         max_count = validator_count - 1 if "partition" in action else validator_count

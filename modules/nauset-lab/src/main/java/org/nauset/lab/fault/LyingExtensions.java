@@ -11,6 +11,8 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.lab.adversary.Adversary;
 import org.nauset.lab.adversary.MemberAccess;
+import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -37,7 +39,9 @@ final class LyingExtensions extends FaultExtensions {
                 validatorIndex,
                 colluderKeys,
                 new MemberAccess(Ed25519Keys.createSigningKey(memberSeed), Ed25519Keys::createSigningKey, (_, _) -> {}),
-                scenario.faults(),
+                scenario.faults().stream()
+                        .map(fault -> endEntriesWithLoad(fault, scenario.load().durationSeconds()))
+                        .toList(),
                 clock::getFaultTimeSeconds,
                 computeSeed(scenario, validatorIndex));
     }
@@ -65,5 +69,17 @@ final class LyingExtensions extends FaultExtensions {
     @Override
     public List<ServerInterceptor> getInterceptors() {
         return adversary.createClientInterceptors();
+    }
+
+    /** A run ends only when the order has stopped growing, so a lie that adds entries must not outlast the load. */
+    private static Fault endEntriesWithLoad(Fault fault, double loadEndSeconds) {
+        return fault.action() == FaultAction.ALTERNATE_ENROLMENTS && fault.isActiveAt(loadEndSeconds)
+                ? Fault.createLie(
+                        fault.atSeconds(),
+                        loadEndSeconds,
+                        fault.action(),
+                        fault.validators(),
+                        fault.conflictingUnitCount())
+                : fault;
     }
 }

@@ -73,6 +73,8 @@ One run each, with 9,000 independent gateways. The validators changed between th
   the latency on `global`, honest links were blamed, and 671 instructions were refused.
 - **More links drain a backlog.** They do after a stall, but at 1.2 times overload they cut throughput from 158,000 to 130,000/s.
   Block fullness, which liars cannot set, now tells the two apart.
+- **Full blocks always justify a longer timeout.** Slow rounds fill blocks too. A factor of 2 from fullness 0.6 on raised mixed liars on
+  `global` from 3.8 to 4.1 s (mean of four seeds), so the full factor now needs a backlog report.
 - **Earlier loss detection,** as soon as a copy sent T / 8 later was final, changed windows by at most 5%. Starting an ordered gateway's
   search at a distant link, and suspending the budget in a full cluster, gained nothing either.
 - **A link that refuses at once needs no suspicion.** A simulator seed had a primary that refused at once, while the gateway had no receipt for its
@@ -94,7 +96,7 @@ window fell from 23.7 to 12.7 s and rejected copies from 30 to 18%. Suspending t
 
 ## Still weak, in the model
 
-- Mixed liars on `global` (rounds of 215 to 260 ms) give 3.5 s, and forged copies there 3.1 s. On `atlantic` the worst member has 2.2 s.
+- Mixed liars on `global` (rounds of 215 to 260 ms) give 3.5 to 4 s, and forged copies there 3.1 s. On `atlantic` the worst member has 2.2 s.
 - A liar that serves just within the timeout keeps its gateways, at about 1 s.
 - At 3 times overload, throughput is 123,000/s against 155,000/s at 1.2 times; it was the same with failover switched off. What the
   busiest gateways accept before they detect the overload waits 30 s or more.

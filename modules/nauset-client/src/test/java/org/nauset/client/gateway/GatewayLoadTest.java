@@ -14,10 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
-import org.nauset.client.fake.FakeValidator;
 import org.nauset.protocol.grpc.ErrorCode;
 
-/** Many gateways in one context. The assertions count messages and connections; none depends on speed. */
+/** Many gateways over real connections. GatewayRoutingTest checks latencies and message counts, in simulated time. */
 class GatewayLoadTest {
     private static final int VALIDATOR_COUNT = 7;
     private static final int GATEWAY_COUNT = 140;
@@ -53,7 +52,7 @@ class GatewayLoadTest {
     }
 
     @Test
-    void refusesTheExcessWithoutARetryStorm() throws InterruptedException {
+    void refusesTheExcessAndFinalizesTheRest() throws InterruptedException {
         cluster.setMaxBlockEnvelopes(20);
         cluster.getValidators().forEach(validator -> validator.setMaxQueuedCount(60));
         for (int second = 0; second < 4 || (refusedCount == 0 && second < 30); second++) {
@@ -63,10 +62,6 @@ class GatewayLoadTest {
         FakeCluster.assertAllFinal(submissions);
         assertThat(refusedCount).isPositive();
         assertThat(cluster.getLedger().getEntries()).hasSameSizeAs(submissions);
-        assertThat(cluster.getValidators().stream()
-                        .mapToInt(FakeValidator::getEnvelopeCount)
-                        .sum())
-                .isLessThan(3 * submissions.size());
     }
 
     private void offerLoad(List<Gateway> senders, int ratePerSecond, int durationMillis) throws InterruptedException {

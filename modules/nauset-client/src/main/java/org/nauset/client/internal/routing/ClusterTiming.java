@@ -9,6 +9,9 @@ final class ClusterTiming {
     /** A time before every event; subtracting it from a clock value does not overflow. */
     static final long DISTANT_PAST = Long.MIN_VALUE / 4;
 
+    /** A validator repeats its report within this time while a backlog lasts. */
+    static final long REPORT_VALIDITY_MILLIS = 4000;
+
     /** Above the usual latency and one TCP retransmission. */
     private static final long MIN_TIMEOUT_MILLIS = 600;
     /** An honest validator needs 6 to 9 blocks. A liar can raise a gateway's latency, but not the block interval. */
@@ -22,7 +25,7 @@ final class ClusterTiming {
     /** The time constant of the moving averages. */
     private static final double SMOOTHING_MILLIS = 1000;
 
-    /** From this to the next, the timeout nearly doubles, because honest validators begin to queue. Flooders alone fill less. */
+    /** Flooders alone fill less of each block. */
     private static final double LOADED_FULLNESS = 0.4;
 
     /** Slow rounds under the standard load fill less. */
@@ -42,6 +45,7 @@ final class ClusterTiming {
 
     private long latencySampleMillis = DISTANT_PAST;
     private long receiptMillis = DISTANT_PAST;
+    private long backlogReportMillis = DISTANT_PAST;
     private long stallEndMillis = DISTANT_PAST;
     private @Nullable BlockHeader newestHeader;
     private @Nullable BlockHeader intervalStartHeader;
@@ -56,9 +60,10 @@ final class ClusterTiming {
     long getTimeoutMillis() {
         double boundMillis =
                 Math.max(MIN_BOUND_MILLIS, Math.min(MAX_BOUND_MILLIS, MAX_TIMEOUT_BLOCKS * blockIntervalMillis));
-        double load = Math.max(0, Math.min(1, (fullness - LOADED_FULLNESS) / (SATURATED_FULLNESS - LOADED_FULLNESS)));
-        return (long) Math.max(
-                MIN_TIMEOUT_MILLIS, Math.min(boundMillis * (1 + load), (1.2 + 0.8 * load) * latencyMillis + 200));
+        // Around saturation, honest validators begin to queue.
+        double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
+        double factor = 1.2 + load * (hasBacklogReport(receiptMillis) ? 0.8 : 0.3);
+        return (long) Math.max(MIN_TIMEOUT_MILLIS, Math.min(boundMillis * (1 + load), factor * latencyMillis + 200));
     }
 
     long getLatencyMillis() {
@@ -72,6 +77,14 @@ final class ClusterTiming {
 
     boolean isClusterFull() {
         return fullness > SATURATED_FULLNESS;
+    }
+
+    void recordBacklogReport(long nowMillis) {
+        backlogReportMillis = nowMillis;
+    }
+
+    boolean hasBacklogReport(long nowMillis) {
+        return nowMillis - backlogReportMillis < REPORT_VALIDITY_MILLIS;
     }
 
     boolean isLoaded() {

@@ -9,8 +9,6 @@ import java.util.random.RandomGenerator;
  */
 public final class CongestionMonitor {
 
-    /** A validator repeats its report within this time while the backlog lasts. */
-    private static final long REPORT_VALIDITY_MILLIS = 4000;
     /** In a full cluster, the least time from a refusal to the next attempt at any validator, and at the same one. */
     private static final long RETRY_DELAY_MILLIS = 250;
 
@@ -20,7 +18,7 @@ public final class CongestionMonitor {
     private final ClusterTiming timing;
     private final LinkPool pool;
     private final RandomGenerator random;
-    private long reportMillis = ClusterTiming.DISTANT_PAST;
+
     private long confirmedRefusalMillis = ClusterTiming.DISTANT_PAST;
 
     CongestionMonitor(ClusterTiming timing, LinkPool pool, RandomGenerator random) {
@@ -35,7 +33,7 @@ public final class CongestionMonitor {
 
     /** True if blocks are full, and a validator has recently reported a backlog of the gateway's member. */
     public boolean isCongested(long nowMillis) {
-        return isClusterFull() && nowMillis - reportMillis < REPORT_VALIDITY_MILLIS;
+        return isClusterFull() && timing.hasBacklogReport(nowMillis);
     }
 
     /** True for a short time after a refusal that other validators or full blocks have confirmed. */
@@ -53,7 +51,7 @@ public final class CongestionMonitor {
      * an eighth more latency buys fewer requests and more merged envelopes.
      */
     public long getFlushIntervalMillis(long nowMillis) {
-        if (isClusterFull() && nowMillis - confirmedRefusalMillis < REPORT_VALIDITY_MILLIS) {
+        if (isClusterFull() && nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS) {
             return MAX_FLUSH_INTERVAL_MILLIS;
         }
         double fullness = timing.getFullness();
@@ -62,7 +60,7 @@ public final class CongestionMonitor {
 
     /** @param isRefusal true for OVERLOADED, and false for a backlog report */
     void recordReport(Link link, boolean isRefusal, long nowMillis) {
-        reportMillis = nowMillis;
+        timing.recordBacklogReport(nowMillis);
         link.window.reduceLimit(isRefusal, nowMillis);
         if (!isRefusal) {
             return;
@@ -70,16 +68,21 @@ public final class CongestionMonitor {
         link.overloadMillis = nowMillis;
         List<Link> links = pool.getLinks();
         long refusingCount = links.stream()
-                .filter(other -> nowMillis - other.overloadMillis < REPORT_VALIDITY_MILLIS)
+                .filter(other -> nowMillis - other.overloadMillis < ClusterTiming.REPORT_VALIDITY_MILLIS)
                 .count();
-        if (refusingCount >= 2 && isClusterFull()) {
+        boolean isConfirmedByBlocks = refusingCount >= 2 && isClusterFull();
+        if (isConfirmedByBlocks || refusingCount == links.size()) {
             // Passing the envelopes on at once would only collect more refusals.
             links.forEach(other -> other.window.extendPause(nowMillis + RETRY_DELAY_MILLIS));
+        }
+        if (isConfirmedByBlocks) {
             link.window.extendPause(
                     nowMillis + Backoff.drawDelay(LINK_RETRY_DELAY_MILLIS, 0, LINK_RETRY_DELAY_MILLIS, random));
+        }
+        if (isConfirmedByBlocks || (refusingCount >= 2 && 2 * refusingCount > links.size())) {
             confirmedRefusalMillis = nowMillis;
-        } else if (refusingCount >= 2 && 2 * refusingCount > links.size()) {
-            confirmedRefusalMillis = nowMillis;
+            // The remaining validators are probably full too, so they first get only a sample.
+            links.stream().filter(Link::isIdle).forEach(other -> other.window.reduceLimit(true, nowMillis));
         }
     }
 }

@@ -21,7 +21,7 @@ final class SendWindow {
     private long limitBytes;
     private long inFlightBytes;
     /** The refusals of one pause leave at least this limit, so that a brief shortage is not followed by a long ramp. */
-    private long refusalFloorBytes = 1;
+    private long refusalFloorBytes;
 
     private long pauseEndMillis = ClusterTiming.DISTANT_PAST;
     private long reductionMillis = ClusterTiming.DISTANT_PAST;
@@ -32,6 +32,7 @@ final class SendWindow {
         this.maxBytes = maxBytes;
         limitBytes = Math.min(maxBytes, MAX_INITIAL_BYTES);
         smallBytes = limitBytes / 32;
+        refusalFloorBytes = smallBytes / 8;
     }
 
     void addInFlight(int sizeBytes) {
@@ -87,7 +88,7 @@ final class SendWindow {
         if (nowMillis < pauseEndMillis) {
             return false;
         }
-        refusalFloorBytes = Math.max(smallBytes / 4, inFlightBytes / 4);
+        refusalFloorBytes = 1 + Math.max(isRefusing() ? 0 : smallBytes, inFlightBytes) / 4;
         pauseEndMillis = nowMillis
                 + Backoff.drawDelay(
                         Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);

@@ -20,5 +20,7 @@ A verified receipt for a number that this gateway has not signed is certainly fo
 whether a check is needed, so a correct start pays one round trip, and a false status costs one lookup. An ordinal cannot exceed the
 sequence numbers used plus the enrolment, so the stream starts no higher, and too high an ordinal loses no receipt.
 
-An equal payload below both the start's and the status's ordinal that was signed anyway fails its future instead of guessing. If the first
+The first version trusted one validator's `NOT_FOUND`, so a liar could turn an old, equal payment into `FINAL`. A start whose ordinal
+exceeds that bound now needs f + 1 such answers; only the application can trigger that cost. Any other equal payload below the start's ordinal
+fails its future instead of guessing. If the start is plausible and the first
 validator hides the history, or two processes sign the same bytes at once, only a unique reference in the payload tells them apart.

@@ -2,6 +2,7 @@ package org.nauset.client.gateway;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -29,8 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * CONNECTING -> RUNNING   the first validator's status agrees with the GatewayStart
- * CONNECTING -> CHECKING  it shows more history, so the next sequence numbers may be final already
- * CHECKING -> RUNNING     the lookup of a new instruction's number finds no receipt
+ * CONNECTING -> CHECKING  it or the start itself shows more history, so the next sequence numbers may be final already
+ * CHECKING -> RUNNING     the lookup of a new instruction's number finds no receipt; after a wrong start, at f + 1 validators
  * </pre>
  *
  * No payload under a number that the gateway assigns is signed before RUNNING, so its receipt until then is certainly another process's.
@@ -45,6 +46,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     /** The interval of steps while the gateway is limited or an envelope is this old. */
     private static final long REVIEW_INTERVAL_MILLIS = 2000;
 
+    private static final long CHECK_INTERVAL_MILLIS = 50;
     private static final long STALL_REPORT_MILLIS = 10_000;
 
     private enum State {
@@ -62,6 +64,11 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private final long startMillis;
     private final long firstOrdinal;
     private final long firstSequence;
+    /** True if the start has more ordinals than its sequence numbers can explain. */
+    private final boolean isStartWrong;
+    /** The validators that have no receipt for checkedSequence. */
+    private final BitSet denyingValidators = new BitSet();
+
     private final Consumer<Receipt> receiptListener;
     private final Router router;
     private final EnvelopeBatcher batcher;
@@ -112,6 +119,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         lookups = new ReceiptLookups(ports, this);
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
         long streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + (hasEnrolment() ? 1 : 0);
+        isStartWrong = streamOrdinal < firstOrdinal;
         router = new Router(ports, settings.isOrdered(), streamOrdinal, this);
         routerStatistics = router.createStatistics();
     }
@@ -170,7 +178,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         hintedOrdinal = status == null ? firstOrdinal : status.getNextOrdinal();
         boolean hasMoreHistory =
                 hintedOrdinal > firstSequence + 1 || (status != null && status.getLowestOpenSequence() > firstSequence);
-        transitionTo(hasMoreHistory ? State.CHECKING : State.RUNNING);
+        transitionTo(hasMoreHistory || isStartWrong ? State.CHECKING : State.RUNNING);
     }
 
     @Override
@@ -250,10 +258,26 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                                         + error.getError().getMessage())
                         .build()));
             }
-        } else if (state == State.CHECKING) {
-            transitionTo(State.RUNNING);
+        } else if (state == State.CHECKING && sequence == checkedSequence) {
+            handleFailedCheck(error);
         }
         handleEvent();
+    }
+
+    /** When the start is known to be wrong, an honest validator must confirm that the number is unused. */
+    private void handleFailedCheck(ClientException error) {
+        if (error.getCode() == ErrorCode.NOT_FOUND) {
+            denyingValidators.set(lookups.getValidatorIndex());
+        }
+        if (!isStartWrong
+                || denyingValidators.cardinality() > ports.getGenesis().getFaultBound()) {
+            transitionTo(State.RUNNING);
+            return;
+        }
+        scheduleTask(CHECK_INTERVAL_MILLIS, () -> {
+            lookups.retryElsewhere(checkedSequence);
+            handleEvent();
+        });
     }
 
     private void flushRequests() {
@@ -344,6 +368,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         List<Long> sequences = table.listSequences(instruction -> !instruction.isSupplied, 1);
         if (!sequences.isEmpty() && sequences.get(0) != checkedSequence) {
             checkedSequence = sequences.get(0);
+            denyingValidators.clear();
             lookups.addSequence(checkedSequence);
         }
     }
@@ -447,7 +472,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         Outcome outcome = instruction.createOutcome(receipt);
         if (outcome.status() == Outcome.Status.FINAL
                 && !instruction.isSupplied
-                && leaf.ordinal() < Math.min(firstOrdinal, hintedOrdinal)) {
+                && leaf.ordinal() < firstOrdinal
+                && (!isStartWrong || leaf.ordinal() < hintedOrdinal)) {
             instruction.outcome.completeExceptionally(new ClientException(
                     ErrorCode.UNAVAILABLE,
                     "sequence=" + leaf.sequence() + " is final with an equal payload at ordinal=" + leaf.ordinal()

@@ -55,10 +55,19 @@ final class ReceiptLookups {
 
     /** Asks another validator, because NOT_FOUND may have been a lie. Does nothing while a round is open. */
     void repeatLookups(List<Long> sequences) {
-        if (openCount == 0 && !sequences.isEmpty()) {
-            needsNextValidator = true;
-            sequences.forEach(this::addSequence);
+        if (openCount == 0) {
+            sequences.forEach(this::retryElsewhere);
         }
+    }
+
+    void retryElsewhere(long sequence) {
+        needsNextValidator = true;
+        addSequence(sequence);
+    }
+
+    /** The validator of the round whose results the listener is getting. */
+    int getValidatorIndex() {
+        return validatorIndex;
     }
 
     /** Returns when to call it again. */
@@ -116,7 +125,7 @@ final class ReceiptLookups {
             listener.handleMissingReceipt(sequence, error);
         } else if (prunedValidators.get(nextIndex)) {
             listener.handleMissingReceipt(
-                    sequence, new ClientException(ErrorCode.NOT_FOUND, "every validator was asked"));
+                    sequence, new ClientException(ErrorCode.UNAVAILABLE, "every validator was asked"));
         } else {
             needsNextValidator = true;
             queuedLookups.put(sequence, prunedValidators);

@@ -74,6 +74,21 @@ class GatewayOutcomeTest {
     }
 
     @Test
+    void neverTakesAnAcknowledgedPaymentForItsOwnWhenItsValidatorHidesTheHistory() {
+        try (Gateway earlier = cluster.openGateway(0)) {
+            FakeCluster.assertAllFinal(FakeCluster.submitPayloads(earlier, 0, 1));
+        }
+        cluster.getValidator(0).setBehavior(Behavior.LOW_HINT);
+        Gateway gateway = cluster.openGateway(
+                0, GatewaySettings.DEFAULTS, new GatewayStart(1, 0, Map.of(), Set.of()), receipt -> {});
+        Submission submission = gateway.submit(FakeCluster.createPayload(0));
+
+        // The gateway assigns number 1 if the old receipt has arrived first.
+        assertThat(FakeCluster.waitForOutcome(submission).status())
+                .isEqualTo(submission.sequence() == 0 ? Outcome.Status.CONFLICT : Outcome.Status.FINAL);
+    }
+
+    @Test
     void copiesPayloadsFromAReusedBuffer() {
         byte[] buffer = {0};
         GatewayStart start = new GatewayStart(0, 1, Map.of(0L, Bytes.wrap(buffer)), Set.of());

@@ -41,6 +41,10 @@ public final class CongestionMonitor {
         return nowMillis - confirmedRefusalMillis < 2 * RETRY_DELAY_MILLIS;
     }
 
+    public boolean wasRefusedRecently(long nowMillis) {
+        return nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS;
+    }
+
     /** When the first receipt after the last stall of the whole cluster arrived. */
     public long getStallEndMillis() {
         return timing.getStallEndMillis();
@@ -51,7 +55,7 @@ public final class CongestionMonitor {
      * an eighth more latency buys fewer requests and more merged envelopes.
      */
     public long getFlushIntervalMillis(long nowMillis) {
-        if (isClusterFull() && nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS) {
+        if (isClusterFull() && wasRefusedRecently(nowMillis)) {
             return MAX_FLUSH_INTERVAL_MILLIS;
         }
         double fullness = timing.getFullness();

@@ -13,15 +13,15 @@ class SendWindowRefusalTest {
     private final SendWindow window = new SendWindow(8 << 20);
 
     @Test
-    void repeatedRefusalsCostLessThanHalfOfTheFirstAttempt() {
+    void repeatedRefusalsCostLessThanATenthOfTheFirstAttempt() {
         int firstCount = sendAndRefuseWindow(0);
         int secondCount = sendAndRefuseWindow(2000);
         int laterCount = IntStream.range(2, 20)
                 .map(attemptIndex -> sendAndRefuseWindow(2000L * attemptIndex))
                 .sum();
 
-        assertThat(secondCount).isBetween(firstCount / 4, firstCount / 4 + 1);
-        assertThat(secondCount + laterCount).isLessThan(firstCount / 2);
+        assertThat(secondCount).isBetween(firstCount / 32, firstCount / 32 + 1);
+        assertThat(secondCount + laterCount).isLessThan(firstCount / 10);
         assertThat(sendAndRefuseWindow(40_000)).isEqualTo(1);
     }
 

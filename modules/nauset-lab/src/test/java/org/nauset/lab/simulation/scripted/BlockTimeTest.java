@@ -31,7 +31,7 @@ class BlockTimeTest {
         cluster.pauseRounds();
         cluster.runFor(5000);
 
-        long submittedMillis = submitInstruction();
+        long submittedMillis = submitToEveryValidator();
         cluster.resumeRounds();
 
         assertThat(waitForReceiptMillis()).isBetween(submittedMillis, getTrueMillis());
@@ -44,9 +44,9 @@ class BlockTimeTest {
         indexes.forEach(cluster::stopValidator);
         indexes.forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
         indexes.forEach(cluster::startValidator);
-        cluster.waitUntil("validator 0", () -> cluster.getStatus(0).phase() == CoreStatus.Phase.ACTIVE);
+        cluster.waitUntilAll("the restart", status -> status.phase() == CoreStatus.Phase.ACTIVE);
 
-        long submittedMillis = submitInstruction();
+        long submittedMillis = submitToEveryValidator();
 
         assertThat(waitForReceiptMillis() - YEAR_MILLIS).isBetween(submittedMillis - 100, getTrueMillis());
     }
@@ -80,6 +80,13 @@ class BlockTimeTest {
     /** Returns the true time. */
     private long submitInstruction() {
         cluster.submitEnvelope(0, cluster.signInstructions(0, "pay"));
+        return getTrueMillis();
+    }
+
+    /** Only the head's envelopes are in the first block after a stall, and any validator may create the head. */
+    private long submitToEveryValidator() {
+        cluster.listRunningIndexes()
+                .forEach(index -> cluster.submitEnvelope(index, cluster.signInstructions(index, "pay")));
         return getTrueMillis();
     }
 

@@ -7,6 +7,7 @@ import static org.nauset.validator.api.ApiFixture.getMember;
 import static org.nauset.validator.api.ApiFixture.waitUntil;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -237,9 +238,12 @@ final class SubmitCallTest {
                         Envelope.decode(queued.getFirst().getEncoded())))
                 .isTrue();
         fixture.queue.completeEnvelopes(queued, List.of(EnvelopeOutcome.BEYOND_WINDOW));
-        assertThat(stream.takeResponse().getResultsList())
-                .extracting(EnvelopeResult::getFirstSequence)
-                .containsExactly(0L, 1L, 2L);
+        // The event loop may send a response between two outcomes.
+        List<EnvelopeResult> results = new ArrayList<>();
+        while (results.size() < 3) {
+            results.addAll(stream.takeResponse().getResultsList());
+        }
+        assertThat(results).extracting(EnvelopeResult::getFirstSequence).containsExactly(0L, 1L, 2L);
     }
 
     @Test

@@ -43,7 +43,10 @@ public final class SlotTable<T> {
 
     /** The value in the reference's slot whose digest is the reference's. */
     public @Nullable T findValue(UnitReference reference, Function<T, UnitReference> referenceGetter) {
-        for (T value : getValues(reference.round(), reference.creator())) {
+        List<T> values = getValues(reference.round(), reference.creator());
+        // This runs for every parent of every unit, and the compiler does not eliminate an iterator here.
+        for (int index = 0; index < values.size(); index++) {
+            T value = values.get(index);
             if (referenceGetter.apply(value).equals(reference)) {
                 return value;
             }

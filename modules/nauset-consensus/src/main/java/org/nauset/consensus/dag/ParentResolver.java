@@ -73,12 +73,16 @@ public final class ParentResolver {
     /** The strong parents that replay would not infer, because they are not the first admitted unit of their slot. */
     public List<UnitReference> computeParentHints(UnitHeader header, List<Digest> strongParentDigests) {
         List<UnitReference> hints = new ArrayList<>();
-        for (UnitReference parent : header.listParents(strongParentDigests)) {
-            if (parent.round() == header.round() - 1 && parent.round() >= graph.getFloor()) {
-                AdmittedUnit first = graph.findFirstUnit(parent.round(), parent.creator());
-                if (first == null || !first.getReference().equals(parent)) {
-                    hints.add(parent);
-                }
+        long parentRound = header.round() - 1;
+        if (parentRound < graph.getFloor()) {
+            return hints;
+        }
+        int creator = -1;
+        for (Digest digest : strongParentDigests) {
+            creator = header.strongParentCreators().nextSetBit(creator + 1);
+            AdmittedUnit first = graph.findFirstUnit(parentRound, creator);
+            if (first == null || !first.getReference().digest().equals(digest)) {
+                hints.add(new UnitReference(creator, parentRound, digest));
             }
         }
         return hints;

@@ -18,7 +18,7 @@ public final class TestStore implements AutoCloseable {
             .withFileBlockCount(10)
             .withBlockCacheBytes(0);
 
-    public final TestLedger ledger = new TestLedger(1);
+    public final TestLedger ledger;
 
     private final Disk disk;
     private final StoreSettings settings;
@@ -27,6 +27,11 @@ public final class TestStore implements AutoCloseable {
     private long nowMillis;
 
     public TestStore(Disk disk, StoreSettings settings) {
+        this(disk, settings, new TestLedger(1));
+    }
+
+    TestStore(Disk disk, StoreSettings settings, TestLedger ledger) {
+        this.ledger = ledger;
         this.disk = disk;
         this.settings = settings;
         openStore();

@@ -36,12 +36,19 @@ public final class Archive {
 
     private static final int MAX_CHECKS_PER_STEP = 32;
 
+    /** The lowest rate of the checks before retention: twice the growth of the log under the standard load. */
+    private static final long MIN_CHECK_BYTES_PER_SECOND = 32L << 20;
+
+    /** The rate rises to cover the bytes above retention_bytes in this time, so retention keeps up with any load. */
+    private static final long EXCESS_CHECK_SECONDS = 2;
+
     private final HistoryContext context;
     private final StoreFiles files;
     private final DataBlocks data;
     private final LongRanges requiredHeights;
     private final IntegrityTracker integrity;
     private final Scrubber scrubber;
+    private final ReadRateLimiter checkRateLimiter;
     private final TimedReads timedReads;
     private final MaintenanceLoop loop;
 
@@ -68,6 +75,7 @@ public final class Archive {
         requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
         integrity = new IntegrityTracker(files.getDisk());
         scrubber = new Scrubber(context, integrity, progress.archiveScrubHeight());
+        checkRateLimiter = new ReadRateLimiter(context);
         timedReads = new TimedReads(tasks.getArchiveReadExecutor());
         loop = new MaintenanceLoop(context, files.getDisk(), tasks::submitArchive, this::runStep);
         isExpected = progress.expectsArchive();
@@ -212,11 +220,14 @@ public final class Archive {
         return current.filler().runStep() || hasChecks;
     }
 
-    /** Returns true if blocks remain to be checked. It stops at a block that the archive lacks. */
+    /** Returns true if further checks are due now. It stops at a block that the archive lacks. */
     private boolean checkReleasedBlocks(Mount current) {
         long lastHeight =
                 requestedHeight == 0 ? 0 : Math.min(requestedHeight + CHECK_AHEAD_BLOCK_COUNT, context.tipHeight);
         LongRanges heights = current.supply().getDataHeights().intersect(requiredHeights);
+        long stepMillis = context.nowMillis;
+        long excessBytes = data.getUsedBytes() - context.settings.retentionBytes();
+        long bytesPerSecond = Math.max(MIN_CHECK_BYTES_PER_SECOND, excessBytes / EXCESS_CHECK_SECONDS);
         for (int checkCount = 0; checkCount < MAX_CHECKS_PER_STEP; checkCount++) {
             long height = heights.findNext(checkedHeight + 1);
             if (height == LongRanges.NONE || height > lastHeight) {
@@ -224,9 +235,14 @@ public final class Archive {
                 return false;
             }
             checkedHeight = height - 1;
-            if (current.files().getTier().checkBlock(height) == null) {
+            if (!checkRateLimiter.allowsRead(stepMillis)) {
                 return false;
             }
+            BlockTier.CheckedBlock block = current.files().getTier().checkBlock(height);
+            if (block == null) {
+                return false;
+            }
+            checkRateLimiter.chargeBytes(block.sizeBytes(), bytesPerSecond);
             checkedHeight = height;
             if (current.files().getFileNumber(height + 1) != current.files().getFileNumber(height)) {
                 files.evictDataFile(current.files().getFileNumber(height));

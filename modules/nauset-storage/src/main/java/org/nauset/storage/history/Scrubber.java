@@ -2,7 +2,6 @@ package org.nauset.storage.history;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.collection.LongRanges;
 
 /**
@@ -13,27 +12,24 @@ final class Scrubber {
     /** Bounds the system calls and seeks for small blocks: 512 blocks per second at the default rate. */
     private static final long MIN_BLOCK_COST_BYTES = 64 << 10;
 
-    /** Bounds the burst after a delay. */
-    private static final long MAX_CREDIT_MILLIS = 200;
-
     /** While the whole disk fails, each further block would only be marked and fetched again. */
     private static final long READ_ERROR_PAUSE_MILLIS = 5000;
 
     private final HistoryContext context;
     private final IntegrityTracker integrity;
+    private final ReadRateLimiter rateLimiter;
 
     /** By tier, the file whose blocks are being checked. */
     private final Map<BlockTier, Long> currentFiles = new HashMap<>();
 
     private volatile long scrubbedHeight;
-
-    /** When the rate allows the next check; Long.MIN_VALUE before the first step. */
-    private long nextCheckMicros = Long.MIN_VALUE;
+    private boolean hasStarted;
 
     Scrubber(HistoryContext context, IntegrityTracker integrity, long scrubbedHeight) {
         this.context = context;
         this.integrity = integrity;
         this.scrubbedHeight = scrubbedHeight;
+        rateLimiter = new ReadRateLimiter(context);
     }
 
     /** The height that was checked last, or 0 between passes. */
@@ -43,19 +39,19 @@ final class Scrubber {
 
     void runStep(BlockTiers tiers) {
         currentFiles.keySet().retainAll(tiers.listTiers());
-        long nowMicros = TimeUnit.MILLISECONDS.toMicros(context.nowMillis);
-        if (nextCheckMicros == Long.MIN_VALUE) {
-            pauseChecks(context.settings.scrubPauseMillis());
+        long stepMillis = context.nowMillis;
+        if (!hasStarted) {
+            hasStarted = true;
+            rateLimiter.pauseReads(context.settings.scrubPauseMillis());
         }
-        nextCheckMicros = Math.max(nextCheckMicros, nowMicros - TimeUnit.MILLISECONDS.toMicros(MAX_CREDIT_MILLIS));
-        while (nextCheckMicros < nowMicros) {
+        while (rateLimiter.allowsRead(stepMillis)) {
             LongRanges heights = tiers.getHeights();
             scrubbedHeight =
                     Math.max(0, scrubbedHeight == 0 ? heights.getLast() : heights.findPrevious(scrubbedHeight - 1));
             if (scrubbedHeight == 0) {
                 tiers.listTiers().forEach(this::finishFile);
                 integrity.recordScrubPass();
-                pauseChecks(context.settings.scrubPauseMillis());
+                rateLimiter.pauseReads(context.settings.scrubPauseMillis());
             } else {
                 tiers.listTiers().forEach(this::checkBlock);
             }
@@ -72,7 +68,7 @@ final class Scrubber {
             finishFile(tier);
             currentFiles.put(tier, block.fileNumber());
         } else if (tier.getReadErrors().getUnreadableHeights().contains(scrubbedHeight)) {
-            pauseChecks(READ_ERROR_PAUSE_MILLIS);
+            rateLimiter.pauseReads(READ_ERROR_PAUSE_MILLIS);
         }
     }
 
@@ -85,11 +81,6 @@ final class Scrubber {
 
     private void chargeBytes(long byteCount) {
         integrity.recordScrubbedBytes(byteCount);
-        nextCheckMicros += TimeUnit.SECONDS.toMicros(Math.max(byteCount, MIN_BLOCK_COST_BYTES))
-                / context.settings.scrubBytesPerSecond();
-    }
-
-    private void pauseChecks(long pauseMillis) {
-        nextCheckMicros = Math.max(nextCheckMicros, TimeUnit.MILLISECONDS.toMicros(context.nowMillis + pauseMillis));
+        rateLimiter.chargeBytes(Math.max(byteCount, MIN_BLOCK_COST_BYTES), context.settings.scrubBytesPerSecond());
     }
 }

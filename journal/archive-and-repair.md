@@ -51,7 +51,7 @@ a seal also built the previous start's deferred index, so a read outage there wa
 
 Requiring a command for every archive would have stopped retention for everyone who follows the 0.1.0 guide. Creating the marker
 whenever it is missing is the original fault. The log therefore records whether it ever had an archive, and a log without a signing
-record assumes that it had. What remains: a first archive that is configured before its volume is mounted starts in the mount point.
+record assumes that it had. What remains: a first archive that is configured without `init-archive`, before its volume is mounted, starts in the mount point.
 Mounting it hides those files and raises the alert; nothing is deleted.
 
 The in-memory list of archived heights can be stale, for example after a volume is exchanged. So retention has each archived copy read

@@ -39,6 +39,7 @@ class SeededRunTest {
                         "snapshot_installs",
                         "fences",
                         "repaired_blocks",
+                        "flipped_bytes",
                         "flipped_old_bytes",
                         "flipped_archive_bytes",
                         "archive_wipes",

@@ -13,7 +13,6 @@ final class JvmSizing {
     private static final List<String> SHARED_PROCESSOR_OPTIONS = List.of(
             "-XX:-UseG1GC",
             "-XX:+UseSerialGC",
-            "-XX:ThreadPriorityPolicy=0",
             "-XX:MaxInlineLevel=2",
             "-XX:FreqInlineSize=35",
             "-XX:InlineSmallCode=800",

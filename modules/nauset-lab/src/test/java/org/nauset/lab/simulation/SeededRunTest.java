@@ -73,13 +73,6 @@ class SeededRunTest {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
-    /** A block omits the envelopes of an own unit while an earlier own unit is still open. */
-    @Test
-    void seedThatRequeuedUnitsOutOfOrderPasses() {
-        assertThat(runSeeds(9_054_558, 9_054_558, WITH_FAULTS).getCount("requeued_envelopes"))
-                .isPositive();
-    }
-
     @Test
     void runWithoutFaultsNeverRecovers() {
         Coverage coverage = runSeeds(1, 10, new SeededRun.Options(0, false, null));

@@ -1,6 +1,7 @@
 package org.nauset.validator.runtime;
 
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -13,18 +14,24 @@ import java.util.function.Consumer;
 final class ThreadPools {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+    /** Every round waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
+    private static final Set<String> ROUND_POOL_NAMES =
+            Set.of("consensus", "peer", "critical", "store-write", "store-sync");
+
     private final Consumer<Throwable> onFailure;
 
     ThreadPools(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     ThreadFactory createThreadFactory(String poolName) {
         AtomicInteger nextIndex = new AtomicInteger();
         return task -> {
             // Netty caches buffers per thread only on threads of this class.
             Thread thread = new FastThreadLocalThread(task, "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
             thread.setDaemon(true);
+            thread.setPriority(ROUND_POOL_NAMES.contains(poolName) ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY);
             thread.setUncaughtExceptionHandler((ignored, failure) -> onFailure.accept(failure));
             return thread;
         };
@@ -32,7 +39,7 @@ final class ThreadPools {
 
     /** The queue is unbounded, so the caller bounds its open tasks. Tasks submitted after a shutdown are discarded. */
     ExecutorService createExecutor(String poolName, int threadCount) {
-        return new ThreadPoolExecutor(
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
@@ -40,6 +47,9 @@ final class ThreadPools {
                 new LinkedBlockingQueue<>(),
                 createThreadFactory(poolName),
                 new ThreadPoolExecutor.DiscardPolicy());
+        // A thread that a low-priority one starts cannot raise its priority without privileges.
+        executor.prestartAllCoreThreads();
+        return executor;
     }
 
     /** Waits for the submitted tasks. It does not interrupt, because an interrupt closes a FileChannel. */

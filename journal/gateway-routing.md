@@ -94,6 +94,29 @@ with 30 s of receipts around a stall, and acts at once on confirmed refusals. In
 window fell from 23.7 to 12.7 s and rejected copies from 30 to 18%. Suspending trials in a full cluster then cut the p99 from 10 s on from
 5.7 to 4.1 s. A timeout of 1.2 L + 200 ms, in place of 1.5 L + 100 ms, gained 150 to 250 ms under faults on `global`; the tables above predate it.
 
+On hosts the same load then gave 240,000/s and 3.8 s from 10 s on, but members within their share had 11,699 refusals, and the two busiest
+gateways were refused at 220,000/s. So the quick rule now needs refusals, from more links for a busy gateway. After a power loss of all,
+87,000 were refused and standbys reconnected during the recovery; the allowance now lasts twice the outage, and standbys wait. These
+last changes were checked only in the model.
+
+## Failover in a slow cluster
+
+With mixed liars on hosts, the first seconds' p99 was the median plus 1.9 s. When rounds slow down, every gateway searches and gives some
+envelopes to liars, while the timeout grows with the latency. Full model, 300 ms rounds for 4 s:
+
+| Design | Worst window (ms) | Duplicates |
+|---|---|---|
+| No liar | 2,230 | 17% |
+| Before | 3,230 | 16% |
+| New envelopes stay at a late primary that answers | 3,390 | 18% |
+| No resend budget | 3,160 | 17% |
+| No budget, and T at most 1 s | 2,940 | 27% |
+| Resend from every unproven link after 600 ms | 2,950 | 23% |
+| **The same, only for what was sent before a search ended** | 2,930 | 21% |
+
+The last rule is off in a full cluster, where it doubled the light members' p99. With validators that do not skip duplicates, it costs about 0.4 s
+when rounds slow down without a fault.
+
 ## Still weak, in the model
 
 - Mixed liars on `global` (rounds of 215 to 260 ms) give 3.5 to 4 s, and forged copies there 3.1 s. On `atlantic` the worst member has 2.2 s.

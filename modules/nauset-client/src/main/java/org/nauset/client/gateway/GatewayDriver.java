@@ -388,7 +388,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         }
         if (state == State.RUNNING) {
             lookups.repeatLookups(table.listSequences(
-                    instruction -> isStalled || instruction.needsLookup, ReceiptLookups.ROUND_SIZE));
+                    instruction -> (isStalled && waitedMillis >= 2 * STALL_REPORT_MILLIS) || instruction.needsLookup,
+                    ReceiptLookups.ROUND_SIZE));
         }
     }
 

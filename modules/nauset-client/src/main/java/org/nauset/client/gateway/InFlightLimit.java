@@ -36,8 +36,10 @@ final class InFlightLimit {
     /** When the last receipt arrived, or the gateway last had nothing in flight. */
     private long progressMillis;
 
-    /** The end of the last long wait for a receipt, which includes the wait for a first connection. */
-    private long gapEndMillis;
+    /** After a long gap, a backlog up to recoveryAllowance is expected until then. */
+    private long recoveryEndMillis;
+
+    private long recoveryAllowance;
 
     private long periodStartMillis;
     /** The backlog when it became excessive. Receipts come in bursts, so the previous period is no reference. */
@@ -55,14 +57,16 @@ final class InFlightLimit {
         burstCount = BURST_UNIT_COUNT * parameters.maxUnitInstructions();
         progressMillis = nowMillis;
         periodStartMillis = nowMillis;
-        gapEndMillis = nowMillis - STALL_RECOVERY_MILLIS;
+        recoveryEndMillis = nowMillis;
     }
 
     void recordOutcome(long nowMillis) {
         if (nowMillis - progressMillis > LONG_GAP_MILLIS) {
-            gapEndMillis = nowMillis;
+            recoveryEndMillis = nowMillis + 2 * Math.min(OUTAGE_MILLIS, nowMillis - progressMillis);
+            // The gap has displaced a part of the earlier receipts.
+            recoveryAllowance = earlierReceipts.getSum(nowMillis) * 3 / 2;
             hasHistory = hasReceipt;
-        } else if (!hasReceipt || nowMillis - gapEndMillis >= STALL_RECOVERY_MILLIS) {
+        } else if (!hasReceipt || nowMillis >= recoveryEndMillis) {
             hasHistory = true;
         }
         hasReceipt = true;
@@ -79,9 +83,13 @@ final class InFlightLimit {
         CongestionMonitor congestion = router.getCongestion();
         int receiptCount = (int) recentReceipts.getSum(nowMillis);
         boolean isAboveUsualRate = (hasHistory || (!hasReceipt && nowMillis - progressMillis < LONG_GAP_MILLIS))
-                && inFlightCount > earlierReceipts.getSum(nowMillis) + 4L * SMALL_COUNT;
+                && inFlightCount
+                        > Math.max(
+                                        earlierReceipts.getSum(nowMillis),
+                                        nowMillis < recoveryEndMillis ? recoveryAllowance : 0)
+                                + 4L * SMALL_COUNT;
         boolean isRecovering =
-                nowMillis - Math.max(gapEndMillis, congestion.getStallEndMillis()) < STALL_RECOVERY_MILLIS;
+                nowMillis < recoveryEndMillis || nowMillis - congestion.getStallEndMillis() < STALL_RECOVERY_MILLIS;
         boolean isExcessive =
                 !wasIdle && (isRecovering ? isAboveUsualRate : inFlightCount > receiptCount + SMALL_COUNT);
         boolean isRefused = congestion.isRefused(nowMillis) && router.hasBacklog(nowMillis);
@@ -95,7 +103,7 @@ final class InFlightLimit {
                     ? hasRefused || inFlightCount >= referenceCount
                     : hasRefused && overloadScore >= OVERLOAD_SCORE) {
                 // In a full cluster, periods without a receipt are part of the overload; otherwise, of a failover.
-                step = isConfirmed && (isAboveUsualRate || congestion.wasRefusedRecently(nowMillis))
+                step = isConfirmed && congestion.wasRefusedRecently(nowMillis)
                         ? MAX_SCORE_STEP
                         : Math.min(periodCount, congestion.isClusterFull() ? MAX_SCORE_STEP : 1);
             }
@@ -114,7 +122,9 @@ final class InFlightLimit {
             return SMALL_COUNT;
         }
         if (overloadScore >= OVERLOAD_SCORE) {
-            return isRefused ? 1 : receiptCount * (BACKLOG_PERIOD_COUNT - 1) / BACKLOG_PERIOD_COUNT + 1;
+            return isRefused
+                    ? receiptCount / 2 + 1
+                    : receiptCount * (BACKLOG_PERIOD_COUNT - 1) / BACKLOG_PERIOD_COUNT + 1;
         }
         return isConfirmed && nowMillis - progressMillis < PERIOD_MILLIS
                 ? receiptCount + burstCount

@@ -13,7 +13,7 @@ final class ClusterTiming {
     static final long REPORT_VALIDITY_MILLIS = 4000;
 
     /** Above the usual latency and one TCP retransmission. */
-    private static final long MIN_TIMEOUT_MILLIS = 600;
+    static final long MIN_TIMEOUT_MILLIS = 600;
     /** An honest validator needs 6 to 9 blocks. A liar can raise a gateway's latency, but not the block interval. */
     private static final int MAX_TIMEOUT_BLOCKS = 12;
     /** The range of that bound. Fast blocks do not shorten the network path, and an idle cluster makes few blocks. */

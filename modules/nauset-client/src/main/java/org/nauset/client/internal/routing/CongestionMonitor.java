@@ -74,7 +74,7 @@ public final class CongestionMonitor {
         long refusingCount = links.stream()
                 .filter(other -> nowMillis - other.overloadMillis < ClusterTiming.REPORT_VALIDITY_MILLIS)
                 .count();
-        boolean isConfirmedByBlocks = refusingCount >= 2 && isClusterFull();
+        boolean isConfirmedByBlocks = refusingCount >= 2 + links.size() / 5 && isClusterFull();
         if (isConfirmedByBlocks || refusingCount == links.size()) {
             // Passing the envelopes on at once would only collect more refusals.
             links.forEach(other -> other.window.extendPause(nowMillis + RETRY_DELAY_MILLIS));

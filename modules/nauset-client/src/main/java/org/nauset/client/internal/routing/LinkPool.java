@@ -28,6 +28,9 @@ final class LinkPool {
 
     private static final long BUSY_MAINTENANCE_INTERVAL_MILLIS = 300;
     private static final int MAX_CONNECTING_COUNT = 4;
+    /** With this many links refusing, the cluster is probably starting or full, and more handshakes would only slow it. */
+    private static final int MAX_REFUSING_COUNT = 3;
+
     private static final long MIN_RECONNECT_MILLIS = 25;
     private static final long MAX_RECONNECT_MILLIS = 800;
     /** Ranges of exponential backoff. */
@@ -42,6 +45,8 @@ final class LinkPool {
     /** How urgently the gateway needs another link. */
     enum Demand {
         NONE,
+        /** Validators are working off a backlog, so standbys can wait. */
+        DEFERRED,
         /** No validator has answered yet. */
         FIRST_LINK,
         /** Every window is full. */
@@ -192,19 +197,22 @@ final class LinkPool {
     long maintainLinks(Demand demand, long envelopesPerSecond, long openUnitCount, long timeoutMillis, long nowMillis) {
         // Any 2f + 1 validators include f + 1 honest ones.
         long targetCount = Math.min(
-                2L * ports.getGenesis().getFaultBound() + 1,
-                BASE_LINK_COUNT + Math.max(openUnitCount, envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK));
+                validatorOrder.length,
+                Math.min(2L * ports.getGenesis().getFaultBound() + 1, BASE_LINK_COUNT)
+                        + Math.max(openUnitCount, envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK));
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
-        if (demand != Demand.NONE && nowMillis >= nextConnectMillis) {
+        if (demand != Demand.NONE && demand != Demand.DEFERRED && nowMillis >= nextConnectMillis) {
             meetDemand(demand, targetCount, timeoutMillis, nowMillis);
         }
         boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
         long intervalMillis = isBusy ? BUSY_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS;
         if (nowMillis >= nextMaintenanceMillis || nextMaintenanceMillis - nowMillis > 2 * intervalMillis) {
             nextMaintenanceMillis = nowMillis + drawInterval(intervalMillis);
-            changeOneLink(targetCount, isBusy, nowMillis);
+            if (demand != Demand.DEFERRED || isBusy || links.size() < MAX_REFUSING_COUNT) {
+                changeOneLink(targetCount, isBusy, nowMillis);
+            }
         }
         long dueMillis = Math.min(nextHomeMillis, links.size() == targetCount ? Long.MAX_VALUE : nextMaintenanceMillis);
         return demand == Demand.NONE
@@ -219,6 +227,9 @@ final class LinkPool {
 
     private void meetDemand(Demand demand, long targetCount, long timeoutMillis, long nowMillis) {
         int missingCount = demand == Demand.CAPACITY ? MAX_CONNECTING_COUNT : 2 - countLinks(LinkPool::isUsable);
+        if (demand != Demand.CAPACITY && countLinks(link -> link.window.isRefusing()) >= MAX_REFUSING_COUNT) {
+            missingCount = 0;
+        }
         int connectingCount = countConnecting(timeoutMillis, nowMillis);
         missingCount = demand == Demand.FIRST_LINK && connectingCount > 0 ? 0 : missingCount - connectingCount;
         if (missingCount > 0 && links.size() < targetCount) {

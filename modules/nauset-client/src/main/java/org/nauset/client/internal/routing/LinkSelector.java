@@ -44,6 +44,7 @@ final class LinkSelector {
     /** After a rejection an ordered gateway waits for the results of all its copies, since later ones get skipped. */
     private boolean isDraining;
 
+    private long searchEndMillis = ClusterTiming.DISTANT_PAST;
     private long failoverCount;
 
     LinkSelector(LinkPool pool, ClusterTiming timing, RandomGenerator random, boolean isOrdered) {
@@ -59,12 +60,25 @@ final class LinkSelector {
         return primary;
     }
 
+    /** True if a search has ended since the copy was sent, and its link has included nothing since, without a stall or full blocks to explain that. */
+    boolean hasLostSearch(EnvelopeCopy copy) {
+        return primary != null
+                && !timing.isClusterFull()
+                && copy.sentMillis > timing.getStallEndMillis()
+                && !copy.link.equals(primary)
+                && copy.sentMillis < searchEndMillis
+                && copy.link.progressMillis < copy.sentMillis;
+    }
+
     long getFailoverCount() {
         return failoverCount;
     }
 
     /** Makes link the primary unless the present one is at least as near. */
-    void offerPrimary(Link link) {
+    void offerPrimary(Link link, long nowMillis) {
+        if (primary == null) {
+            searchEndMillis = nowMillis;
+        }
         if (primary == null || isNearer(link, primary)) {
             primary = link;
             candidates.clear();

@@ -65,6 +65,9 @@ final class LossDetector {
         }
         // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.
         long timeoutMillis = timing.getTimeoutMillis() / (link.isOnTrial && !isOrdered ? 2 : 1);
+        if (!isOrdered && selector.hasLostSearch(oldest)) {
+            timeoutMillis = Math.min(timeoutMillis, ClusterTiming.MIN_TIMEOUT_MILLIS);
+        }
         return Math.min(
                 computeStreamDeadlineMillis(link),
                 Math.max(oldest.sentMillis, timing.getStallEndMillis()) + timeoutMillis + link.getRoundTripMillis());
@@ -204,7 +207,9 @@ final class LossDetector {
     }
 
     private boolean hasEvidenceOfLoss(EnvelopeCopy copy) {
-        return copy.link.isOnTrial || includedSentMillis - copy.sentMillis >= timing.getTimeoutMillis() / 2;
+        return copy.link.isOnTrial
+                || selector.hasLostSearch(copy)
+                || includedSentMillis - copy.sentMillis >= timing.getTimeoutMillis() / 2;
     }
 
     private boolean trySpendBudget() {

@@ -43,6 +43,9 @@ public final class Router {
     /** An envelope of this age has been kept out by every link, even if they serve others. */
     private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
 
+    /** After this wait, backlog reports no longer count as an explanation. */
+    private static final long MAX_DEFERRAL_MILLIS = 30_000;
+
     private static final long CONGESTED_WAIT_MILLIS = 2000;
 
     private final GatewayPorts ports;
@@ -202,7 +205,7 @@ public final class Router {
         }
         link.proofOrdinal = -1;
         if (isStreaming || selector.findPrimary() == null || !pool.hasPenalty(link, ports.getMillis())) {
-            selector.offerPrimary(link);
+            selector.offerPrimary(link, ports.getMillis());
         }
     }
 
@@ -233,6 +236,13 @@ public final class Router {
 
     private LinkPool.Demand computeDemand(long waitedMillis, long silenceMillis) {
         long timeoutMillis = timing.getTimeoutMillis();
+        if (waitedMillis >= timeoutMillis
+                && waitedMillis < MAX_DEFERRAL_MILLIS
+                && silenceMillis < SILENT_TIMEOUT_COUNT * timeoutMillis
+                && timing.isLoaded()
+                && timing.hasBacklogReport(ports.getMillis())) {
+            return LinkPool.Demand.DEFERRED;
+        }
         if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {
             return LinkPool.Demand.REPLACEMENT;
         }
@@ -274,7 +284,7 @@ public final class Router {
             boolean isNew = link.getState() == Link.State.CONNECTING;
             pool.recordStatus(link, nowMillis);
             if (isNew && (!hasHadReadyLink || (link.isPreferred() && status != null && !pool.hasFailed(link)))) {
-                selector.offerPrimary(link);
+                selector.offerPrimary(link, ports.getMillis());
             }
             hasHadReadyLink = true;
             selector.recordStatus(link, status != null, nowMillis);

@@ -28,8 +28,7 @@ class ResourceBoundsTest {
             assertThat(gateway.waitForCapacity()).isNotDone();
             assertThat(gateway.getStatistics().inFlightLimit()).isEqualTo(4);
             assertThat(gateway.getStatistics().inFlightCount()).isEqualTo(101);
-            // Seven links, and one connection for receipt lookups.
-            assertThat(ports.getConnectionCount()).isEqualTo(8);
+            assertThat(ports.getConnectionCount()).isEqualTo(7);
         }
     }
 
@@ -38,7 +37,7 @@ class ResourceBoundsTest {
         LinkPool pool = new LinkPool(ports, 1 << 20, link -> new GatewayConnection.Listener() {}, link -> {});
 
         maintainLinks(pool, 2000, 10_000);
-        assertThat(ports.getConnectionCount()).isEqualTo(11);
+        assertThat(ports.getConnectionCount()).isEqualTo(ports.getGenesis().getValidatorCount());
 
         maintainLinks(pool, 0, 70_000);
         assertThat(ports.getConnectionCount()).isEqualTo(7);

@@ -54,8 +54,12 @@ pending units and downloads at half the rate. In its first form, with four outag
 | Without requesting that snapshot as soon as a peer has it | 0 |
 | Without twice the space for pending units while the DAG lags | 0 |
 
-A round now also counts as held with half of a quorum attested, because under overload many units lack attestations everywhere. That
+A round now also counts as held with half of its envelopes attested, because under overload many units lack attestations everywhere. That
 change is by reasoning only. A variant of the test then showed that the bytes of a lost reply extended its timeout by up to a minute.
+
+Requesting every new snapshot made the slow-link test fail in one of two runs, presumably because backfill then fetched blocks whose units had
+arrived. It now happens only after the pending units have overflowed. A trace also showed downloads of rounds that were held but had a few unattested
+envelopes; up to 256 per round are now checked instead.
 
 ## Rejected, without being built
 

@@ -22,6 +22,7 @@ public final class PendingUnits {
     private final long[] bytesByPeer;
     private int capacityFactor = 1;
     private long firstNeededRound;
+    private long highestEvictedRound;
 
     public PendingUnits(Genesis genesis, long totalBytes) {
         int validatorCount = genesis.getValidatorCount();
@@ -82,6 +83,10 @@ public final class PendingUnits {
         return units.listValues(0, Long.MAX_VALUE);
     }
 
+    public long getHighestEvictedRound() {
+        return highestEvictedRound;
+    }
+
     /** Multiplies the limit by capacityFactor, and makes the units below firstNeededRound the first to be dropped. */
     public void setEvictionPolicy(int capacityFactor, long firstNeededRound) {
         this.capacityFactor = capacityFactor;
@@ -99,7 +104,10 @@ public final class PendingUnits {
         bytesByPeer[unit.sourcePeer] += unit.getChargedBytes();
         while (bytesByPeer[unit.sourcePeer] > capacityFactor * maxBytesPerPeer && peerUnits.size() > 1) {
             boolean isOldestNeeded = peerUnits.firstKey().round() >= firstNeededRound;
-            removeUnit((isOldestNeeded ? peerUnits.lastEntry() : peerUnits.firstEntry()).getValue());
+            PendingUnit evicted = (isOldestNeeded ? peerUnits.lastEntry() : peerUnits.firstEntry()).getValue();
+            highestEvictedRound =
+                    Math.max(highestEvictedRound, evicted.getReference().round());
+            removeUnit(evicted);
         }
     }
 

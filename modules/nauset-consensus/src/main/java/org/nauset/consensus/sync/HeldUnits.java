@@ -16,6 +16,9 @@ public final class HeldUnits {
     /** The block at height h takes most of its units from round h - 1, and is usually decided by round h + 3. */
     private static final int ROUNDS_PER_DECISION = 5;
 
+    /** Checking this many signatures of a round takes about 13 ms of one core. */
+    private static final int MAX_CHEAP_ENVELOPE_COUNT = 256;
+
     private final Genesis genesis;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
@@ -52,27 +55,28 @@ public final class HeldUnits {
                 graph.getQuorumRound() < clusterHeight ? 2 : 1, snapshotHeight - ROUNDS_PER_DECISION);
     }
 
-    long getQuorumRound() {
-        return graph.getQuorumRound();
+    boolean hasOverflowedAbove(long round) {
+        return pendingUnits.getHighestEvictedRound() > round;
     }
 
-    /** Under overload many units lack attestations at every validator, so only half of a quorum must have them. */
+    /** Under overload many envelopes lack attestations at every validator, so only half of them must have them. */
     private boolean hasQuorum(long round) {
-        int unitCount = 0;
+        int missingCount = 0;
+        int envelopeCount = 0;
         int attestedCount = 0;
         for (int creator = 0; creator < genesis.getValidatorCount(); creator++) {
             AdmittedUnit admitted = graph.findFirstUnit(round, creator);
             PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
             if (admitted != null) {
-                unitCount++;
-                attestedCount += admitted.getEnvelopeCount() == 0 || isAttested.test(admitted.getReference()) ? 1 : 0;
+                envelopeCount += admitted.getEnvelopeCount();
+                attestedCount += isAttested.test(admitted.getReference()) ? admitted.getEnvelopeCount() : 0;
             } else if (pending != null) {
-                unitCount++;
-                attestedCount += pending.getEnvelopeCount() == 0 || isAttested.test(pending.getReference()) ? 1 : 0;
-            } else if (creator - unitCount >= genesis.getFaultBound()) {
+                envelopeCount += pending.getEnvelopeCount();
+                attestedCount += isAttested.test(pending.getReference()) ? pending.getEnvelopeCount() : 0;
+            } else if (++missingCount > genesis.getFaultBound()) {
                 return false;
             }
         }
-        return 2 * attestedCount > genesis.getQuorumSize();
+        return envelopeCount - attestedCount <= Math.max(attestedCount, MAX_CHEAP_ENVELOPE_COUNT);
     }
 }

@@ -261,18 +261,14 @@ public final class Synchronizer {
                 > chain.getDecidedHeight() + context.cluster().getParameters().snapshotInterval() + FAR_BEHIND_BLOCKS;
     }
 
-    /** True if the candidate has the cluster's newest snapshot, and that skips several blocks that need a download. */
+    /** True if units have been dropped faster than downloads replace them, and the candidate has the newest snapshot. */
     private boolean canReplaceDownloads(Candidate candidate) {
         long height = roundDownToSnapshot(peerHeights.getClusterHeight());
-        return (state == State.DOWNLOADING || isDetached())
+        return state == State.DOWNLOADING
                 && candidate.status().snapshotHeight() >= height
                 && height > chain.getDecidedHeight() + LAG_BLOCKS
-                && height <= arrivedHeight;
-    }
-
-    /** True if neither the blocks nor the DAG are near the cluster's height. */
-    private boolean isDetached() {
-        return isFarBehind() && heldUnits.getQuorumRound() + FAR_BEHIND_BLOCKS < peerHeights.getClusterHeight();
+                && height <= arrivedHeight
+                && heldUnits.hasOverflowedAbove(chain.getDecidedHeight());
     }
 
     private long roundDownToSnapshot(long height) {

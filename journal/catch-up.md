@@ -61,6 +61,12 @@ Requesting every new snapshot made the slow-link test fail in one of two runs, p
 arrived. It now happens only after the pending units have overflowed. A trace also showed downloads of rounds that were held but had a few unattested
 envelopes; up to 256 per round are now checked instead.
 
+One of five runs still failed. In the trace of a slow run, a fetch reply delayed one peer's statuses until its claim expired, which
+switched off the limit at the q-th status. That limit now uses each connected peer's last status.
+
+A review found that a liar could hold the snapshot request for 72 s by sending 20 KB/s of other frames. Outside backfill, received bytes now
+earn more than 1.5 s only while several sources are slow.
+
 ## Rejected, without being built
 
 | Option | Reason |
@@ -73,7 +79,7 @@ envelopes; up to 256 per round are now checked instead.
 ## Still open
 
 - The rejoin at a snapshot has run only in simulation.
-- A validator that is not far behind requests the next block again after 3.6 s even if it is arriving, because the cluster may be waiting
+- A validator that is not far behind requests the next block again after 2.1 s even if it is arriving, because the cluster may be waiting
   for it and a liar could otherwise stretch one reply over a minute.
 - Five liars that are asked at the same time can fake a slow link while honest replies are small. If f validators also report low heights,
-  downloads wait for up to 30 s, or until the lag is 256 blocks.
+  downloads wait for up to 30 s, or until the lag is 256 blocks. Their own requests can then last a minute.

@@ -3,6 +3,7 @@ package org.nauset.consensus.sync;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerStatus;
@@ -17,6 +18,9 @@ public final class PeerHeights {
 
     private final CoreContext context;
     private final Map<Integer, Claim> claims = new TreeMap<>();
+    /** By peer. These do not expire, because a status may be queued behind seconds of units. */
+    private final long[] lastClaimedHeights;
+
     private long clusterHeight;
     private long quorumHeight;
     private long highestHeight;
@@ -25,9 +29,11 @@ public final class PeerHeights {
 
     public PeerHeights(CoreContext context) {
         this.context = context;
+        lastClaimedHeights = new long[context.getValidatorCount()];
     }
 
     public void recordStatus(int peer, PeerStatus status) {
+        lastClaimedHeights[peer] = status.certifiedHeight();
         claims.put(peer, new Claim(status, context.getNowMillis()));
     }
 
@@ -39,7 +45,14 @@ public final class PeerHeights {
         long[] heights = sortClaims(PeerStatus::certifiedHeight);
         highestHeight = getHeightByRank(heights, 1);
         clusterHeight = getHeightByRank(heights, genesis.getFaultBound() + 1);
-        quorumHeight = getHeightByRank(heights, genesis.getQuorumSize());
+        long[] connectedHeights = IntStream.range(0, lastClaimedHeights.length)
+                .filter(peer -> peer != context.getOwnIndex()
+                        && (claims.containsKey(peer)
+                                || context.ports().network().getSendCapacityBytes(peer) > 0))
+                .mapToLong(peer -> lastClaimedHeights[peer])
+                .sorted()
+                .toArray();
+        quorumHeight = getHeightByRank(connectedHeights, genesis.getQuorumSize());
         long[] snapshotHeights = sortClaims(PeerStatus::snapshotHeight);
         confirmedHeight = getHeightByRank(snapshotHeights, genesis.getFaultBound() + 1);
         replicatedHeight = getHeightByRank(snapshotHeights, genesis.getQuorumSize() - 1);

@@ -20,18 +20,24 @@ import org.nauset.protocol.genesis.Genesis;
 final class SyncSources {
     static final long REQUEST_TIMEOUT_MILLIS = 3000;
     /** The transport closes a connection on which one frame takes longer. */
-    static final long MAX_TRANSFER_MILLIS = 60_000;
+    private static final long MAX_TRANSFER_MILLIS = 60_000;
 
     /** A reply is slow by the fault of its source if it arrives at less than this rate... */
     private static final long MIN_BYTES_PER_MILLISECOND = 16;
     /** ...or this many times slower than the fastest recent one, which shows what the own link carries. */
     private static final int MAX_SLOWDOWN_FACTOR = 8;
 
+    /** A reply may add one whole block to almost SYNC_REPLY_BYTES. */
+    private static final long MAX_REPLY_BYTES = 2L * PeerMessage.SYNC_REPLY_BYTES;
+
     private static final long RATE_WINDOW_MILLIS = 10_000;
     /** More than the heartbeats and the peer's own requests add while a request waits. */
     private static final long ARRIVAL_BYTES = 4096;
 
     private static final long SLOW_TRANSFER_MILLIS = 1000;
+    /** Long enough to find out that the own link is slow. */
+    private static final long UNPROVEN_TRANSFER_MILLIS = 1500;
+
     private static final long SLOW_LINK_WINDOW_MILLIS = 30_000;
     /** Each may hold the earlier parts of a block or snapshot. */
     private static final int MAX_OVERDUE_DOWNLOADS = 8;
@@ -143,8 +149,15 @@ final class SyncSources {
         return null;
     }
 
-    /** The age of the download's request, less the time, up to maxTransferMillis, that its received bytes explain. */
-    long computeWaitMillis(Download download, long maxTransferMillis) {
+    /**
+     * The age of the download's request, less the time that its received bytes explain. A liar can send any bytes, so they
+     * explain little unless nothing waits for the reply, or mayBeSlow is true and other sources are slow too.
+     */
+    long computeWaitMillis(Download download, boolean mayBeSlow) {
+        boolean isBackfill = download instanceof BlockDownload blocks && blocks.isBackfill;
+        // Only one snapshot is downloaded at a time, so waiting for it would show nothing about the own link.
+        long unprovenMillis = download instanceof BlockDownload ? UNPROVEN_TRANSFER_MILLIS : 0;
+        long maxTransferMillis = isBackfill || (mayBeSlow && isOwnLinkSlow()) ? MAX_TRANSFER_MILLIS : unprovenMillis;
         long bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, getFastestRate() / MAX_SLOWDOWN_FACTOR);
         long transferMillis = Math.min(countReceivedBytes(download) / bytesPerMillisecond, maxTransferMillis);
         // A reply that has stopped arriving was probably lost with its connection.
@@ -166,7 +179,7 @@ final class SyncSources {
         downloads.forEach(this::measureTransfer);
         List<Download> expired = downloads.stream()
                 .filter(download -> download.state == Download.State.AWAITING_REPLY
-                        && computeWaitMillis(download, MAX_TRANSFER_MILLIS) >= download.timeoutMillis)
+                        && computeWaitMillis(download, /* mayBeSlow= */ true) >= download.timeoutMillis)
                 .toList();
         for (Download download : expired) {
             download.state = Download.State.OVERDUE;
@@ -219,7 +232,9 @@ final class SyncSources {
     }
 
     private long countReceivedBytes(Download download) {
-        return context.ports().network().getReceivedBulkBytes(download.peer) - download.initialReceivedBytes;
+        return Math.min(
+                context.ports().network().getReceivedBulkBytes(download.peer) - download.initialReceivedBytes,
+                MAX_REPLY_BYTES);
     }
 
     private void rateSource(int peer, Outcome outcome) {

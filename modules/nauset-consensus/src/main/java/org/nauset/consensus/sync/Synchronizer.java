@@ -382,9 +382,8 @@ public final class Synchronizer {
 
     /** The cluster may be waiting for a validator that is not far behind, so a slow reply earns its source little time. */
     private boolean needsHedge(BlockDownload download) {
-        long maxTransferMillis = isFarBehind() ? SyncSources.MAX_TRANSFER_MILLIS : SyncSources.REQUEST_TIMEOUT_MILLIS;
         return download.state == Download.State.AWAITING_REPLY
-                && sources.computeWaitMillis(download, maxTransferMillis) >= HEDGE_MILLIS;
+                && sources.computeWaitMillis(download, isFarBehind()) >= HEDGE_MILLIS;
     }
 
     private void handleDownloadResult(BlockDownload download, Outcome outcome, List<CertifiedBlock> blocks) {

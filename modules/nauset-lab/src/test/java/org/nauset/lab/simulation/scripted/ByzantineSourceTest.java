@@ -141,6 +141,36 @@ class ByzantineSourceTest {
         assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
     }
 
+    /** Its frames answer no request, but look like the progress of a slow reply. */
+    @Test
+    void sourceThatSendsOtherBulkFramesCannotProlongItsSnapshotRequest() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.snapshotInterval = 50;
+            script.byzantineIndexes = List.of(1);
+        });
+        cluster.stopValidator(0);
+        cluster.waitForHeight(600);
+        ByzantinePeer source = cluster.getByzantinePeer(1);
+        List<PeerMessage> requests = new ArrayList<>();
+        claimFalseHeight(source, (_, message) -> requests.add(message));
+        // As after retention, only a snapshot closes the lag.
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof BlockReply
+                || (delivery.message() instanceof SnapshotReply
+                        && requests.stream().noneMatch(SnapshotRequest.class::isInstance)));
+        cluster.startValidator(0);
+        cluster.waitUntil("the liar's turn", () -> requests.stream().anyMatch(SnapshotRequest.class::isInstance));
+
+        int elapsedSeconds = 0;
+        for (; cluster.getStatus(0).certifiedHeight() < 600 && elapsedSeconds < 100; elapsedSeconds++) {
+            source.network.send(0, new SnapshotReply(0, null, Bytes.wrap(new byte[20_000])));
+            cluster.runFor(1000);
+        }
+
+        assertThat(elapsedSeconds).isLessThanOrEqualTo(5);
+        assertThat(cluster.getEventCount("malformed_frames")).isZero();
+    }
+
     /** Answers every status with a height far ahead, and passes all other messages to responder. */
     private static void claimFalseHeight(ByzantinePeer source, BiConsumer<Integer, PeerMessage> responder) {
         source.setResponder((peer, message) -> {

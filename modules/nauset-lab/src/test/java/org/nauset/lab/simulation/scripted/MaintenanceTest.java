@@ -19,6 +19,7 @@ class MaintenanceTest {
     void replacingEveryDiskWhenItIsSafeLosesNoBlock() {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.snapshotInterval = 10);
         cluster.runByteLoad(1000, 100, List.of(0));
+        cluster.runFor(70_000);
         List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(600);
         // Backfill takes far longer than rejoining.
         cluster.delayDeliveries(delivery -> delivery.message() instanceof BlockReply ? 2000 : 0);

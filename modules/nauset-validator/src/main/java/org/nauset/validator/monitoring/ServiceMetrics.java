@@ -112,6 +112,10 @@ public final class ServiceMetrics {
                 "Envelopes that were already accepted.",
                 () -> statistics.get().duplicateCount());
         metrics.addCounter(
+                "envelopes_omitted",
+                "Accepted envelopes that another validator's copy made final.",
+                () -> statistics.get().omittedCount());
+        metrics.addCounter(
                 "envelopes_requeued",
                 "Envelopes whose unit was not ordered.",
                 () -> statistics.get().requeuedCount());

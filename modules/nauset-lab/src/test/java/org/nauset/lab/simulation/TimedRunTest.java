@@ -31,11 +31,11 @@ class TimedRunTest {
     }
 
     @Test
-    void relaysMakeWithholdingCheaperThanCrashes() {
+    void relaysKeepTheFaultFreeBlockRateUnderWithholding() {
         Map<String, Long> withheld = measureLatency(1, "--lie WITHHOLD");
 
         assertThat(withheld.get("settled_block_ms"))
-                .isLessThan(measureLatency(1, "--crashed 4").get("settled_block_ms") * 2 / 3);
+                .isLessThan(measureLatency(1, "--crashed 0").get("settled_block_ms") * 11 / 10);
         assertThat(withheld.get("settled_fetches_per_s")).isLessThanOrEqualTo(1);
     }
 

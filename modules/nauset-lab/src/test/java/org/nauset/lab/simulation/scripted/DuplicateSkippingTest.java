@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
@@ -40,6 +42,18 @@ class DuplicateSkippingTest {
 
         assertThat(listFinalSequences()).containsExactly(0L, 1L, 2L);
         assertThat(inclusionRounds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127, 0", "128, 1"})
+    void onlyTheFirst128CopiesOfAGatewayAreSearched(long sequence, int expectedInclusionCount) {
+        sendCopies(LongStream.range(0, 200)
+                .mapToObj(first -> cluster.signInstructions(first, "a"))
+                .toList());
+        submitAndResume(cluster.signInstructions(sequence, "a"));
+
+        assertThat(listFinalSequences()).hasSize(200);
+        assertThat(inclusionRounds).hasSize(expectedInclusionCount);
     }
 
     @Test

@@ -3,7 +3,9 @@ package org.nauset.lab.simulation.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Units that reach a validator from other peers without a request. */
@@ -65,6 +68,29 @@ class UnitRelayTest {
 
         assertThat(cluster.getStatus(0).fetchRequestCount()).isGreaterThan(50);
         assertThat(cluster.getEventCount("block_requests")).isZero();
+    }
+
+    @Test
+    void subscriberToEveryCreatorReceivesOnlyItsFetchBudget() {
+        ScriptedCluster loaded = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer subscriber = loaded.getByzantinePeer(3);
+        AtomicLong forwardedBytes = new AtomicLong();
+        subscriber.setResponder((peer, message) -> {
+            if (message instanceof UnitMessage forwarded
+                    && forwarded.unit().getHeader().creator() != peer) {
+                forwardedBytes.addAndGet(forwarded.unit().payload().getLength());
+            }
+        });
+        BitSet creators = new BitSet();
+        creators.set(0, Genesis.MAX_VALIDATOR_COUNT);
+
+        // Of 30 MB, 4 MB/s and a burst of 1 MiB may be forwarded. A new subscription must not renew the burst.
+        for (int index = 0; index < 50; index++) {
+            subscriber.network.send(0, new RelaySubscription(creators));
+            loaded.runByteLoad(100, 6000, List.of(1, 2));
+        }
+
+        assertThat(forwardedBytes).hasValueBetween(15_000_000, 22_000_000);
     }
 
     @Test

@@ -62,7 +62,8 @@ arrived. It now happens only after the pending units have overflowed. A trace al
 envelopes; up to 256 per round are now checked instead.
 
 One of five runs still failed. In the trace of a slow run, a fetch reply delayed one peer's statuses until its claim expired, which
-switched off the limit at the q-th status. That limit now uses each connected peer's last status.
+switched off the limit at the q-th status. That limit now uses each connected peer's last status. One of six failed after that: a relay
+subscription took 88 KB/s of the spare 120, because nothing cancelled it while fetching paused. Pausing now cancels the relays.
 
 A review found that a liar could hold the snapshot request for 72 s by sending 20 KB/s of other frames. Outside backfill, received bytes now
 earn more than 1.5 s only while several sources are slow.

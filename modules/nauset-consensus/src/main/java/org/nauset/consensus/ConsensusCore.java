@@ -263,6 +263,8 @@ public final class ConsensusCore {
         }
         if (synchronizer.shouldFetchUnits() && !ports.store().isFull()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
+        } else {
+            fetcher.cancelRelays();
         }
         if (synchronizer.shouldDecide()) {
             decideBatches();

@@ -105,6 +105,13 @@ final class RelaySubscriber {
                 .forEach(parent -> addCandidateIfAbsent(header.creator(), parent.round(), parent.creator()));
     }
 
+    void cancelSubscriptions() {
+        for (int creator = 0; creator < scores.length; creator++) {
+            changeScore(creator, -MAX_SCORE);
+        }
+        sendSubscriptions();
+    }
+
     void sendSubscriptions() {
         for (int peer = changedPeers.nextSetBit(0); peer >= 0; peer = changedPeers.nextSetBit(peer + 1)) {
             BitSet creators = new BitSet();

@@ -162,6 +162,11 @@ public final class UnitFetcher {
         return nextPollMillis;
     }
 
+    /** Call in place of {@link #sendRequests} while fetching pauses, because relayed copies would load the link too. */
+    public void cancelRelays() {
+        relays.cancelSubscriptions();
+    }
+
     public long getRequestCount() {
         return requestCount;
     }

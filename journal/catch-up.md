@@ -79,7 +79,9 @@ earn more than 1.5 s only while several sources are slow.
 
 ## Still open
 
-- The rejoin at a snapshot has run only in simulation.
+- The rejoin at a snapshot is shown only in simulation.
+- With the final code, one of seven parallel runs of the slow-link test, on an overloaded machine, needed 50 s where 40 are allowed. Earlier
+  traces show about 0.5 MB of fetched units per peer, requested just after the reconnection, before the statuses reveal the lag.
 - A validator that is not far behind requests the next block again after 2.1 s even if it is arriving, because the cluster may be waiting
   for it and a liar could otherwise stretch one reply over a minute.
 - Five liars that are asked at the same time can fake a slow link while honest replies are small. If f validators also report low heights,

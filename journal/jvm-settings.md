@@ -75,3 +75,43 @@ start was slower ([figures](startup.md#profiles-from-load-and-faults)). `-XX:Thr
 The JVM warns every user but root about the policy. `-Xlog:disable` does not affect that line; `-XX:-PrintWarnings` does. The policy
 also sets other threads' priorities, which as root would undo the training run's `nice`, so that run and the lab's own processes turn
 it off.
+
+## Page faults in a pause
+
+**Problem.** On 64 hosts at 40,000/s, a validator's mean pause was 36 to 79 ms and its longest 130 to 300 ms. With 21 validators down,
+every round waits for the slowest host. The guess was that too much survived. But in a 252 ms pause on one machine, the collector's
+threads used 80 ms of user time and 240 ms of system time: they copied into pages that had never been used.
+
+**Decision.** `HeapPreToucher` keeps 1/24 of the heap resident ahead of the old regions, and as much ahead of the survivor regions. It
+starts after the validator has, and costs 256 MiB of resident memory and, in one measurement, 1.5 s of CPU time.
+
+**Method.** Four validators at 20,000/s with 600 gateways, each JVM sized for four processors but not pinned, on 32 vCPUs with a load
+average of 60 to 110. Means over the first two young collections under load, one figure per run. Only the system time is reliable.
+
+| | System time per pause, ms | Pause, ms |
+|---|---|---|
+| Before | 62, 26, 44 | 109, 28, 67 |
+| **Touching ahead** | 2, 4, 4 | 28, 77, 28 |
+
+Other options ran side by side on one validator each, in one run, without touching ahead:
+
+| Option | System time of successive pauses, ms | User time | Result |
+|---|---|---|---|
+| None | 240, 10, 0, 0, 20 | 80, 40, 30, 40, 30 | |
+| `AlwaysPreTouch` | 0, 0, 0, 0 | 150, 60, 30, 40 | Rejected: at 5 s per GB it would delay a start on a fresh host by 15 s |
+| `MaxTenuringThreshold=1` | 110, 10, 0, 10 | 30, 30, 20, 20 | Rejected: under faults it would promote 35 to 45 MB per collection (below) |
+| Parallel collector | 270, 390, 60, 0, 140, 270, 110, 0, 0 | 0 to 70 | Rejected: it collected twice as often, and kept using new pages |
+
+**What remains.** One later run on 64 hosts with mixed lies; medians over the 43 honest validators.
+
+| Collection | Pause, ms | User, system time, ms | Survivors of age 1, 2, 3, 4, MB |
+|---|---|---|---|
+| 2nd | 63 | 130, 40 | 41, 24 |
+| 4th | 56 | 140, 10 | 37, 5, 6, 22 |
+| 6th, before the faults | 31 | 80, 0 | 36, 3, 1, 3 |
+| 10th, under faults | 34 | 90, 0 | 71, 35, 35, 29 |
+
+Four times the bytes took about the same time, so the number of objects matters and the payloads do not. The first five pauses are long
+because they copy the objects of the start and of the connections. Class histograms showed no dominant source; the DAG holds only 6,600
+units. In about half of the collections, native code had pinned a region, which G1 then counts as old. A larger young generation and
+fewer collector threads were not measured. [Less allocation](allocation.md) makes pauses rarer.

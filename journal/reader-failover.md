@@ -55,3 +55,16 @@ A new JVM read 1.6 million entries of 300 bytes, for at most 10 s, from seven re
 
 The simulation reads 293,000 entries/s with 10 streams, and 212,000 with 21 slow or silent validators. Blaming every loser of
 a race gave only 69,000 there, because the reader then rotated through cold connections; now only an overtaken stream is blamed.
+
+## 132 readers at once
+
+In an earlier test, 5 of 132 simultaneous readers timed out without an error. The check was repeated on four validators at 200 instructions/s,
+with cold JVMs on a saturated machine. All readers started at one instant from position 0, and polled `getLastError` every 100 ms.
+Three runs each, without a violation; times in ms.
+
+| Readers | First block: median | Maximum | Longest wait with neither a block nor an error, in the first 20 s | Outcome |
+|---|---|---|---|---|
+| Free to choose | 1,508, 1,216, 2,189 | 3,217, 2,408, 6,184 | 3,217, 2,408, 5,265 | All 132 followed the order |
+| Pinned to one validator | 2,068, 2,258, 1,039 | 4,203, 5,071, 2,575 | 4,203, 5,911, 4,938 | 128 followed it; 4 reported `OVERLOADED` for `entry_streams` |
+
+No reader stayed silent, so nothing was changed. A read with a timeout below those waits still returns null without an error.

@@ -106,7 +106,16 @@ accepted instructions had a p99 of 7 to 18 s: what a gateway signs before its fi
 
 ### 64 hosts
 
-The [result](../docs/promise-check.md#result-on-64-hosts) has no safety violation and a latency violation. Power failed everywhere at
+The `hosts-64.json` of commit `5da7f77`, with pooled gateways, no readers, the first nine lying actions, 4-core hosts, stride 23, and real partitions and power losses. The figures are those of
+the sampled gateways. `compare` was given the times at which the faults really ended.
+
+| Rule | Result |
+|---|---|
+| All but `latency` | No violation in 54 orders and 128,347 receipts. The largest heap was 434 MB. |
+| `latency`, in the 58 s before the first pause, with up to 21 faulty validators | p99 950 ms; none of 68,274 instructions refused |
+| `latency`, in the whole run | **Violated:** 2.0% were refused or late, nearly all in the 10 s after the recovery from the power loss of all |
+
+The run has no safety violation and a latency violation. Power failed everywhere at
 73 s. The validators were launched at 83 to 86.5 s, the 43rd honest one voted at 91.5 s, and blocks resumed at about 93 s. Gateways
 refused 64% of the load in second 95, 28% in second 99, 4% in second 101, and nothing from second 108 on. A gateway admits
 almost nothing until its own backlog has drained, and the last of the gateways that restarted during the outage reconnected at about 97 s. That was not fixed.
@@ -121,7 +130,17 @@ The earlier rule, which ignored refusals, would have passed all three, with a p9
 
 ### 150 hosts
 
-This [run](../docs/promise-check.md#result-on-150-hosts) also has no safety violation and a latency violation, with never more
+`hosts-150.json` on commit `9581ac1`, with the same clients, lying actions and stride.
+
+| Rule | Result |
+|---|---|
+| All but `latency` | No violation in the orders of the 110 running honest validators and 70,494 receipts. The largest heap was 687 MB. |
+| `latency` | **Violated:** p99 3,950 ms, and 2.2% refused or late |
+
+The sample omits the 22 busiest gateways. Over all gateways, p99 was 5,283 ms and 6.4% were refused. Each second's p99 exceeded
+3 s from second 5 to 17, while the forks, the flood and the crashes began. From second 23 on it was below 900 ms, with no refusal.
+
+This run also has no safety violation and a latency violation, with never more
 than f faulty validators. Receipts fell to 3,661 in second 7, just after four validators began to fork at second 6 and before the
 flood and the crashes. The cause was not examined. The slowest restarted validator needed 27 s to vote.
 
@@ -174,3 +193,49 @@ client's parallel signing and failover.
 | `StarvationTest`, `SkippedBlockTest`, `AlertDurabilityTest` | Six fixes were removed at once: pending expiry, the parent deadline, uncertified old units, the snapshot fallback, the snapshot confirmation and the second alert. The test of each failed. |
 | `UnitPayloadBuilderTest`, `SubmissionQueueTest` | One bound and one payload size follow the halved unit size. Equally strict. |
 | `TimedRunTest`, `LoadShardTest`, `ResourceFailureTest` | Stricter |
+
+## Third check
+
+It covered the changes after release 0.1.0, and was made by a model that wrote none of them.
+
+### Gaps in the check
+
+| Promise or weakness | Change |
+|---|---|
+| The bounds on block time | The rule `block_time`, the part `clocks`, and skews in `hosts-64.json` |
+| A p99 over a long run hides a bad onset or one starved member | `window_latency`, `member_latency`, `no_refusal` |
+| Only the end of a run showed that a validator had rejoined; a late reader could stop anywhere | `rejoin_time`, `reader_progress` |
+| `disk_rollback` restored the store's new subdirectories empty | The lab copies the whole tree. |
+
+### Defects found by reading the changes
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A held envelope freed its member's queue capacity, and kept its virtual finish time. With false copies of its own envelopes, one member could collect many units of them ahead of all others. | Another member's payment was in the 58th unit, not the first. | An envelope whose copy fails gets a new finish time. |
+| Any bulk bytes from a source counted as progress of its reply. | One liar that sent 20 KB/s held the only snapshot download for 72 s. | See [catch-up](catch-up.md). |
+| The search for a copy scanned all of a gateway's envelopes in recent units. | By calculation, 44 million steps per unit with 21 liars. | At most 128 per gateway and own unit. |
+
+Two weaknesses remain:
+
+- An enrolment takes about 135 µs to check and an instruction 45 µs (thread CPU time, on a busy machine), because the new key is validated too.
+  A liar can fill its units with valid repeated enrolments and is never exposed, so a flood can cost three times what `flood` measures.
+- A validator with a conflicting chain serves both until the block above its own arrives ([conflicting chains](conflicting-chains.md)).
+
+Three suspicions were wrong. A pending enrolment's key is decoded before it is validated, but no key of small order, off the curve or
+non-canonical throws; a test now pins that. A liar cannot cause the stop on a conflicting chain, because every compared header has a verified
+checkpoint. And the 3 s wait for faulty creators' units never delays q honest validators, because the highest honest unit's parents are preferred.
+
+### Changes to existing tests
+
+Each mechanism was removed from a copy of the code, to see whether its test fails.
+
+| Test | Verdict |
+|---|---|
+| `BlockTimeTest`, the stall | **It passed without the holding rule**, because another validator created the head. Now every validator has an instruction, and it fails. |
+| `BlockTimeTest` for clamping, `SigningPermissionTest`, `ConflictingChainTest`, `EnrolmentLatencyTest`, `SubmitCallTest` for a muted validator | Each fails without its mechanism. |
+| The simulator's `block_time` | It reports a missing holding rule. It did not report missing clamping when the clocks jump back to back, because the hand-over breaks its assumption. |
+| `TimedRunTest`, relays | **Loosened after a failure**, from 96 to 111 ms per block. The result is 93 ms again (91 to 96 over eight seeds), so the first bound is back. |
+| `random` scenarios, 100 variants in place of 2 | **Weaker:** the further variants reveal a fork directly. Two are back, unless the forker also forges or withholds. |
+| `CrashFailureTest` (13 s), `BatchLimitTest` (`gc_depth` 260) | They follow the longer recovery. Both still fail with their bug planted. |
+| `OrderingFailureTest`, `OwnEnvelopesTest`, `PeerTransportTest`, `ClusterProcessTest`, the parts `storage` and `smoke` | By reading, as strict or stricter |
+| `SeededRunTest` | It requires `repaired_blocks` in place of `stops_by_corruption`. `StoreDamageTest` covers the remaining stop. |

@@ -96,7 +96,8 @@ window fell from 23.7 to 12.7 s and rejected copies from 30 to 18%. Suspending t
 
 On hosts the same load then gave 240,000/s and 3.8 s from 10 s on, but members within their share had 11,699 refusals, and the two busiest
 gateways were refused at 220,000/s. So the quick rule now needs refusals, from more links for a busy gateway. After a power loss of all,
-87,000 were refused and standbys reconnected during the recovery; the allowance now lasts twice the outage, and standbys wait. These
+87,000 were refused and standbys reconnected during the recovery; the allowance now lasts twice the outage, and standbys wait. Cold validators
+finished only 50 to 100 handshakes per second, so a gateway now spends one. These
 last changes were checked only in the model.
 
 ## Failover in a slow cluster

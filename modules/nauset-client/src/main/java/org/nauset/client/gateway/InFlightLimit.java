@@ -118,7 +118,9 @@ final class InFlightLimit {
             overloadScore = Math.max(overloadScore, OVERLOAD_SCORE);
         }
         wasIdle = inFlightCount == 0;
-        if (nowMillis - progressMillis > OUTAGE_MILLIS) {
+        // A backlog report shows that a validator accepts envelopes again.
+        if (nowMillis - progressMillis
+                > OUTAGE_MILLIS + (congestion.hasBacklogReport(nowMillis) ? LONG_GAP_MILLIS : 0)) {
             return SMALL_COUNT;
         }
         if (overloadScore >= OVERLOAD_SCORE) {

@@ -41,6 +41,10 @@ public final class CongestionMonitor {
         return nowMillis - confirmedRefusalMillis < 2 * RETRY_DELAY_MILLIS;
     }
 
+    public boolean hasBacklogReport(long nowMillis) {
+        return timing.hasBacklogReport(nowMillis);
+    }
+
     public boolean wasRefusedRecently(long nowMillis) {
         return nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS;
     }

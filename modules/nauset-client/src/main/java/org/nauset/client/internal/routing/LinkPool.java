@@ -31,6 +31,7 @@ final class LinkPool {
     /** With this many links refusing, the cluster is probably starting or full, and more handshakes would only slow it. */
     private static final int MAX_REFUSING_COUNT = 3;
 
+    private static final long OUTAGE_HANDSHAKE_MILLIS = 6000;
     private static final long MIN_RECONNECT_MILLIS = 25;
     private static final long MAX_RECONNECT_MILLIS = 800;
     /** Ranges of exponential backoff. */
@@ -71,6 +72,10 @@ final class LinkPool {
     private final int[] validatorOrder;
 
     private final Map<Integer, Penalty> penalties = new HashMap<>();
+    /** True from the loss of every link, after many failures, until the next inclusion. */
+    private boolean isInOutage;
+
+    private long lastOpenMillis;
     private int orderIndex;
     private int connectFailureCount;
     private int homeFailureCount;
@@ -148,6 +153,7 @@ final class LinkPool {
     /** Only an inclusion ends the backoff, because a validator may accept connections and then end them. */
     void recordInclusion(Link link) {
         connectFailureCount = 0;
+        isInOutage = false;
         if (link.validatorIndex == homeIndex) {
             homeFailureCount = 0;
         }
@@ -187,6 +193,7 @@ final class LinkPool {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);
         }
         closeLink(link, nowMillis);
+        isInOutage = isInOutage || (links.isEmpty() && connectFailureCount >= BASE_LINK_COUNT);
     }
 
     /**
@@ -200,13 +207,17 @@ final class LinkPool {
                 validatorOrder.length,
                 Math.min(2L * ports.getGenesis().getFaultBound() + 1, BASE_LINK_COUNT)
                         + Math.max(openUnitCount, envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK));
+        boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
+        if (isInOutage && !isBusy && openUnitCount == 0 && links.size() < 2) {
+            return reconnectAfterOutage(nowMillis);
+        }
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
         if (demand != Demand.NONE && demand != Demand.DEFERRED && nowMillis >= nextConnectMillis) {
             meetDemand(demand, targetCount, timeoutMillis, nowMillis);
         }
-        boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
+
         long intervalMillis = isBusy ? BUSY_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS;
         if (nowMillis >= nextMaintenanceMillis || nextMaintenanceMillis - nowMillis > 2 * intervalMillis) {
             nextMaintenanceMillis = nowMillis + drawInterval(intervalMillis);
@@ -223,6 +234,22 @@ final class LinkPool {
 
     void closeLinks(long nowMillis) {
         List.copyOf(links).forEach(link -> closeLink(link, nowMillis));
+    }
+
+    /** Restarted validators finish few handshakes per second, so each gateway asks for one and waits for it. */
+    private long reconnectAfterOutage(long nowMillis) {
+        long dueMillis = links.isEmpty()
+                ? nextConnectMillis
+                : Math.max(nextConnectMillis, lastOpenMillis + OUTAGE_HANDSHAKE_MILLIS);
+        if (nowMillis < dueMillis) {
+            return dueMillis;
+        }
+        if (nowMillis >= nextHomeMillis) {
+            openLink(homeIndex, nowMillis);
+        } else {
+            openNextLink(nowMillis);
+        }
+        return nowMillis + OUTAGE_HANDSHAKE_MILLIS;
     }
 
     private void meetDemand(Demand demand, long targetCount, long timeoutMillis, long nowMillis) {
@@ -297,6 +324,7 @@ final class LinkPool {
         // The call authenticates the connection and measures the round trip.
         link.requestStatus(nowMillis);
         links.add(link);
+        lastOpenMillis = nowMillis;
         if (validatorIndex == homeIndex) {
             nextHomeMillis = Long.MAX_VALUE;
         }

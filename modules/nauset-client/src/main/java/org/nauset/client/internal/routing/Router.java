@@ -283,7 +283,10 @@ public final class Router {
             long nowMillis = ports.getMillis();
             boolean isNew = link.getState() == Link.State.CONNECTING;
             pool.recordStatus(link, nowMillis);
-            if (isNew && (!hasHadReadyLink || (link.isPreferred() && status != null && !pool.hasFailed(link)))) {
+            if (isNew
+                    && (!hasHadReadyLink
+                            || pool.getLinks().size() == 1
+                            || (link.isPreferred() && status != null && !pool.hasFailed(link)))) {
                 selector.offerPrimary(link, ports.getMillis());
             }
             hasHadReadyLink = true;

@@ -89,9 +89,10 @@ final class SendWindow {
             return false;
         }
         refusalFloorBytes = 1 + Math.max(isRefusing() ? 0 : smallBytes, inFlightBytes) / 4;
-        pauseEndMillis = nowMillis
-                + Backoff.drawDelay(
-                        Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);
+        long pauseMillis =
+                Backoff.drawDelay(Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);
+        // Jitter does not extend the longest pause, which a gateway with one link adds to the end of an outage.
+        pauseEndMillis = nowMillis + Math.min(MAX_PAUSE_MILLIS, pauseMillis);
         return true;
     }
 

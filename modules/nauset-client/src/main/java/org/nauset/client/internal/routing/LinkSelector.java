@@ -210,10 +210,15 @@ final class LinkSelector {
         return unused.get(index);
     }
 
-    /** When every link is suspect the cluster has probably paused, so new envelopes stay near. Resent ones rotate. */
+    /** When every link is suspect the cluster has probably paused, so new envelopes stay near. Resent ones rotate, and
+     * now and then exceed a full window, or they would always return to the link that they have just left. */
     private @Nullable Link selectSuspect(RoutedEnvelope envelope, long nowMillis) {
         return pool.getLinks().stream()
-                .filter(link -> link.isSuspect() && !link.isAwaitingStatus() && link.window.hasRoomForRun(nowMillis))
+                .filter(link -> link.isSuspect()
+                        && !link.isAwaitingStatus()
+                        && (link.window.hasRoomForRun(nowMillis)
+                                || (envelope.wasSent
+                                        && nowMillis - link.getLastSendMillis() > 4 * timing.getTimeoutMillis())))
                 .min(
                         envelope.copies.isEmpty()
                                 ? Comparator.comparing(Link::getState)

@@ -71,18 +71,6 @@ of 32,000 bytes, the validator stopped with 5.9 MB free. With the default of 537
 An ascending pass at less than the log's growth would follow retention for ever, and check only blocks that are about to be deleted.
 The pass therefore descends. It compares checksums and does not hash: every block was hashed before its checksum was computed.
 
-## The cost in latency: target missed
+## The cost in latency
 
-Archiving and scrubbing should add at most 5% to p99. `scenarios/one-machine/archive.json` ran alternately with both on and both off.
-The host was busy, so each run lists how long its 32 vCPUs waited for the host's in total.
-
-| Archive and scrub | p50, ms | p99, ms | Cores per validator | vCPU wait, s |
-|---|---|---|---|---|
-| Off | 243, 251, 282 | 293, 321, 360 | 1.41, 1.59, 1.63 | 107, 308, 710 |
-| On | 255, 255, 266 | 344, 384, 418 | 1.77, 1.73, 1.79 | 267, 365, 616 |
-
-The noise is as large as the effect, but does not explain it: at a similar wait, p99 is still 7 to 20% higher. The guess that threads of
-their own and an fsync per 2 MiB would keep the work out of the tail was wrong. The cause is not isolated, and the two were not timed
-separately. Their CPU time is small, 0.08 and 0.04 cores in `StoreBenchmark`. The first suspect is the one disk: by arithmetic, eight
-scrubs and the checks before retention read up to 320 MB/s from it, and the archives add 57 MB/s to the logs' writes. The next runs
-should turn the scrub off alone, put the archives on another device, and compare the fsync histograms and the collector's pauses.
+The first version missed its target for p99. [The archive's cost in latency](archive-latency.md) has the cause and the runs.

@@ -198,6 +198,27 @@ client's parallel signing and failover.
 
 It covered the changes after release 0.1.0, and was made by a model that wrote none of them.
 
+### Runs
+
+| Code | Seed | Parts | Load average | Result |
+|---|---|---|---|---|
+| `bcbecde` | 4101 | `smoke`, `clocks` | 21 to 26 | No violation |
+| `17bcce2` | 88213 | Six | 118 to 183 | No violation. `denial` had a p99 of 4,850 ms, and 1,100 ms on later code at a load average of 59. |
+| `2c61eec` | 610457 | All 14 | 12 to 70 | **`fair_share` violated** |
+| `6cab99e` | 733901 | All 14 | 13 to 51 | No violation; p99 with a quorum 250 to 1,950 ms without overload |
+| `6cab99e` | 610457 and six more | `fairness`, to estimate the failure's frequency | 7 to 53 | No violation |
+
+In the failed run, one gateway of the light member refused one instruction in second 4 of the warm-up. Three times the capacity had begun
+with the cold start, and that member's latency had reached 3.5 s, so the gateway probably took its backlog for an overload. That was not fixed.
+Members above their share had a p99 of 5.1 to 8.6 s in the two runs examined, with rounds of 300 ms.
+
+The [run on 64 hosts](../docs/promise-check.md#result-on-64-hosts) violated `rejoin_time`, which was not fixed either. The slowest validator
+had a snapshot 5 s after its start. It then decided blocks from units more slowly than the cluster, on 2 cores and with 300 fetch requests per
+second, and fell from 45 to 72 blocks behind before it caught up.
+
+`compare` did not pass on the raw results. A time limit ended three `host` commands while they were recording. Two left nothing. The third left a
+record without its end line, which also broke `receipt_order` and `durable_receipt`, because blocks are recorded in any order. It was excluded.
+
 ### Gaps in the check
 
 | Promise or weakness | Change |
@@ -212,11 +233,12 @@ It covered the changes after release 0.1.0, and was made by a model that wrote n
 | Defect | Evidence | Fix |
 |---|---|---|
 | A held envelope freed its member's queue capacity, and kept its virtual finish time. With false copies of its own envelopes, one member could collect many units of them ahead of all others. | Another member's payment was in the 58th unit, not the first. | An envelope whose copy fails gets a new finish time. |
-| Any bulk bytes from a source counted as progress of its reply. | One liar that sent 20 KB/s held the only snapshot download for 72 s. | See [catch-up](catch-up.md). |
+| Any bulk bytes from a source counted as progress of its reply. | One liar that sent 20 KB/s held the only snapshot download for 72 s. | One source's bytes prolong no snapshot request. |
 | The search for a copy scanned all of a gateway's envelopes in recent units. | By calculation, 44 million steps per unit with 21 liars. | At most 128 per gateway and own unit. |
 
-Two weaknesses remain:
+Three weaknesses remain:
 
+- By reading, five colluding sources that reply slowly can make a lagging validator take its own link for slow, which restores the long timeouts.
 - An enrolment takes about 135 µs to check and an instruction 45 µs (thread CPU time, on a busy machine), because the new key is validated too.
   A liar can fill its units with valid repeated enrolments and is never exposed, so a flood can cost three times what `flood` measures.
 - A validator with a conflicting chain serves both until the block above its own arrives ([conflicting chains](conflicting-chains.md)).

@@ -105,7 +105,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
                 recovered.snapshot() == null ? 0 : recovered.snapshot().getHeight();
         durableSnapshotHeight = savedSnapshotHeight;
         rollLocation = recovered.endLocation() + settings.segmentBytes();
-        replayWindow = new ReplayWindow(state.replayLocation(), recovered.maxUnitRound());
+        replayWindow = recovered.replayWindow();
         diskSpace = new DiskSpace(disk, tasks, settings.getReserveBytes());
         BlockCache cache = new BlockCache(settings.blockCacheBytes());
         history = new History(
@@ -421,6 +421,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         }
         long number = Locations.getSegment(log.getEndLocation());
         logBlocks.updateSegment(number, log.rollSegment(), 0);
+        replayWindow.markSegmentEnd(number);
         appendState();
         rollLocation = log.getEndLocation() + settings.segmentBytes();
         segmentEntryCount = 0;

@@ -37,6 +37,26 @@ class RepairTest extends StoreTestBase {
         fixture.assertStored(1, 300);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheSigningRecordAfterDetectedDamageInASegmentJustBelowTheFloor(boolean hasEarlierRestart)
+            throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 60);
+        if (hasEarlierRestart) {
+            fixture.restartStore();
+        }
+        // The floor reaches 31: above the segment of round 12, but below the periodic mark at round 33.
+        fixture.runRounds(61, 130);
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(12));
+        fixture.ledger.assertAbsent(fixture.getArchive(), 12);
+
+        fixture.restartStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsEntry("signing", TestLedger.encodeLong(130));
+        assertThat(fixture.replayUnits(31)).hasSize(400);
+    }
+
     @Test
     void scrubFindsDamageThatNobodyReadsAndCountsItOnce() throws IOException {
         openStore(TestStore.SETTINGS);

@@ -8,19 +8,18 @@ public final class ReplayWindow {
     /** No unit before location is above maxUnitRound. */
     private record Mark(long location, long maxUnitRound) {}
 
-    /** The start moves, at the cost of a state record, once in this many rounds. */
+    /** The start moves, at the cost of a state record, once in this many rounds and once per segment. */
     private static final int MARK_INTERVAL_ROUNDS = 32;
 
-    /** Bounded by the rounds that the core admits above the floor. */
+    /** Bounded by the rounds and segments of the units that the core admits above the floor. */
     private final Deque<Mark> marks = new ArrayDeque<>();
 
     private long startLocation;
     private long maxUnitRound;
     private long nextMarkRound;
 
-    public ReplayWindow(long startLocation, long maxUnitRound) {
+    public ReplayWindow(long startLocation) {
         this.startLocation = startLocation;
-        this.maxUnitRound = maxUnitRound;
     }
 
     public long getStartLocation() {
@@ -29,6 +28,14 @@ public final class ReplayWindow {
 
     public void addUnit(long round) {
         maxUnitRound = Math.max(maxUnitRound, round);
+    }
+
+    /**
+     * Call after the last unit of segment has been added. The window then excludes the segment as soon as the floor is above
+     * its units. Recovery could not exclude it after damage, which makes its highest round unknown.
+     */
+    public void markSegmentEnd(long segment) {
+        marks.add(new Mark(SegmentFormat.getFirstLocation(segment + 1), maxUnitRound));
     }
 
     public void advanceFloor(long floorRound, long endLocation) {

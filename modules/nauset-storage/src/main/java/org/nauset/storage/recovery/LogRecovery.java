@@ -22,6 +22,7 @@ import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.FileScan;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.LogState;
+import org.nauset.storage.log.ReplayWindow;
 import org.nauset.storage.log.SegmentFormat;
 import org.nauset.storage.snapshot.SnapshotFiles;
 import org.slf4j.Logger;
@@ -35,12 +36,12 @@ public final class LogRecovery {
     /**
      * @param state its required height is what the snapshot and the blocks after it reach
      * @param endLocation where the next record goes
-     * @param maxUnitRound of the units from the state's replay location on
+     * @param replayWindow starts at the state's replay location
      */
     public record RecoveredLog(
             LogState state,
             long endLocation,
-            long maxUnitRound,
+            ReplayWindow replayWindow,
             @Nullable Snapshot snapshot) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
@@ -52,7 +53,6 @@ public final class LogRecovery {
     private final LogBlocks blocks;
     private final LogTail tail;
     private LogState state;
-    private long maxUnitRound;
     private boolean isLiveDataLost;
 
     private LogRecovery(LogDirectory directory, LogBlocks blocks) throws IOException {
@@ -74,7 +74,7 @@ public final class LogRecovery {
         loadBlocks();
         Snapshot snapshot = snapshots.loadNewestSnapshot();
         long reachableHeight = checkReplayBlocks(snapshot == null ? 0 : snapshot.getHeight());
-        checkReplayWindow(
+        ReplayWindow replayWindow = scanReplayWindow(
                 Math.max(1, reachableHeight + 1 - files.getParameters().gcDepth()));
 
         long newSegment = tail.getLastSegment() + 1;
@@ -84,7 +84,7 @@ public final class LogRecovery {
                     files.getDisk());
             state.safetyRecords().remove(SigningState.RECORD_KEY);
             state = state.withReplayLocation(SegmentFormat.getFirstLocation(newSegment));
-            maxUnitRound = 0;
+            replayWindow = new ReplayWindow(state.replayLocation());
         }
         state = state.withRequiredHeight(reachableHeight);
         long endLocation = startSegment(newSegment);
@@ -93,7 +93,7 @@ public final class LogRecovery {
         if (previousTable != null && (previousTable.blocks().isEmpty() || previousTable.hasDamage())) {
             blocks.buildDeferredIndex();
         }
-        return new RecoveredLog(state, endLocation, maxUnitRound, snapshot);
+        return new RecoveredLog(state, endLocation, replayWindow, snapshot);
     }
 
     private void loadBlocks() throws IOException {
@@ -123,24 +123,27 @@ public final class LogRecovery {
     }
 
     /** Checks every record from the replay location on. These include the newest state and the safety records after it. */
-    private void checkReplayWindow(long floorRound) throws IOException {
+    private ReplayWindow scanReplayWindow(long floorRound) throws IOException {
         long number = Math.max(
                 Locations.getSegment(state.replayLocation()), state.retained().firstSegment());
         while (number < tail.stateSegment() && isBelowFloor(number, floorRound)) {
             number++;
         }
         state = state.withReplayLocation(Math.max(state.replayLocation(), SegmentFormat.getFirstLocation(number)));
+        ReplayWindow window = new ReplayWindow(state.replayLocation());
         for (long segment : LongRanges.of(number, tail.getLastSegment()).subtract(state.droppedSegments())) {
             FileScan scan = tail.getScan(files, segment);
-            maxUnitRound = Math.max(maxUnitRound, scan.getTable().maxUnitRound());
+            window.addUnit(scan.getTable().maxUnitRound());
+            window.markSegmentEnd(segment);
             if (scan.hasDamageFrom(state.replayLocation())) {
                 isLiveDataLost = true;
                 if (scan.getEnd() != FileScan.End.TAIL) {
                     blocks.getIndex().indexFile(segment, BlockRecords::readContent);
                 }
-                return;
+                break;
             }
         }
+        return window;
     }
 
     private boolean isBelowFloor(long segment, long floorRound) throws IOException {

@@ -14,9 +14,9 @@ import java.util.function.Consumer;
 final class ThreadPools {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-    /** Every round waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
-    private static final Set<String> ROUND_POOL_NAMES =
-            Set.of("consensus", "peer", "critical", "store-write", "store-sync");
+    /** Every block waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
+    private static final Set<String> BLOCK_POOL_NAMES =
+            Set.of("consensus", "peer", "critical", "verification", "store-write", "store-sync");
 
     private final Consumer<Throwable> onFailure;
 
@@ -31,7 +31,7 @@ final class ThreadPools {
             // Netty caches buffers per thread only on threads of this class.
             Thread thread = new FastThreadLocalThread(task, "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
             thread.setDaemon(true);
-            thread.setPriority(ROUND_POOL_NAMES.contains(poolName) ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY);
+            thread.setPriority(BLOCK_POOL_NAMES.contains(poolName) ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY);
             thread.setUncaughtExceptionHandler((ignored, failure) -> onFailure.accept(failure));
             return thread;
         };

@@ -36,7 +36,7 @@ over 400 ms for a full round, which is half the target capacity or less.
 In alternating runs of `overload-slow-validators.json`, p99 was 3,561, 3,325 and 3,473 ms on `500b01e`, and 3,959, 3,457 and 3,703 ms
 on `913852a`, which also has client changes. Throughput did not clearly change, and `913852a` refused nothing of the light members.
 
-[docs/performance.md](../docs/performance.md#scaled-scenarios) has the alternating runs of `slow-rounds-global.json`. Its first version
+[performance-0.1.0.md](performance-0.1.0.md#scaled-scenarios) has the alternating runs of `slow-rounds-global.json`. Its first version
 delayed each fsync by 130 ms. That refused 43,235 instructions without the floor and 8,436 with it on a busy machine, but showed no
 clear difference on a quiet one: 2,761, 233 and 1 against 336, 390 and 0. The delay was then raised to 220 ms, so the scenario is
 chosen to show this defect.

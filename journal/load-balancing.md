@@ -58,7 +58,7 @@ Single runs on a machine with other work, so small differences mean nothing. Eac
 
 ## Result
 
-[docs/performance.md](../docs/performance.md#scaled-scenarios) has the alternating runs. The cost is about 2% of the throughput under
+[performance-0.1.0.md](performance-0.1.0.md#scaled-scenarios) has the alternating runs. The cost is about 2% of the throughput under
 overload, probably because heavy members use the slow validators less. Nothing here has run on 64 hosts.
 
 A member with 35% of the load, whose gateways restarted four times beside two censors, still had 1,937 instructions refused

@@ -16,7 +16,7 @@ to censor, the f marks were used up, and gateways left at the rate of the failov
 - The survey counts progress only at f + 1 validators.
 - A validator that downloads a recent block sends its share. Before, the others had to download that block too.
 
-[docs/performance.md](../docs/performance.md#scaled-scenarios) has the alternating runs. The cost is one status call before a
+[performance-0.1.0.md](performance-0.1.0.md#scaled-scenarios) has the alternating runs. The cost is one status call before a
 censor is left, and up to a quarter of a timeout for a silent validator. A censor that reports a false low height gains a whole
 timeout; the lab has no such lie.
 

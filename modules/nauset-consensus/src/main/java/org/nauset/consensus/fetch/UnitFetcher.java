@@ -39,7 +39,7 @@ public final class UnitFetcher {
     private static final long REPLY_TIMEOUT_MILLIS = 500;
 
     private static final long RETRY_DELAY_MILLIS = 100;
-    /** Applies to a deep request, whose anchor is probably invented if the previous deep one brought nothing. */
+    /** Applies to a deep request, whose anchor is probably invented if the previous request brought nothing. */
     private static final long DEEP_RETRY_DELAY_MILLIS = 1000;
 
     private static final long POLL_INTERVAL_MILLIS = 10;
@@ -57,13 +57,12 @@ public final class UnitFetcher {
         OpenRequest request;
 
         long closedMillis;
-        long deepRetryMillis = Long.MIN_VALUE;
         boolean hasProgress;
         /** Its last request brought nothing, so its next one does not stop other peers from being asked. */
         boolean isUnreliable;
 
-        boolean isRetryDelayed(long nowMillis) {
-            return isUnreliable && nowMillis < closedMillis + RETRY_DELAY_MILLIS;
+        boolean isRetryDelayed(long nowMillis, long delayMillis) {
+            return isUnreliable && nowMillis < closedMillis + delayMillis;
         }
     }
 
@@ -152,12 +151,10 @@ public final class UnitFetcher {
             for (int peer : listPeersWithOverdueUnits(nowMillis)) {
                 PendingUnit oldest = Objects.requireNonNull(pendingUnits.findOldestUnit(peer));
                 PendingUnit newest = Objects.requireNonNull(pendingUnits.findNewestUnit(peer));
-                // A request for the oldest unit's parents gains one round per round trip, which is slower than the
-                // cluster.
-                if (!(canRequestBacklog(peer, newest, nowMillis) && requestAncestors(peer, newest, nowMillis))
-                        && !requestAncestors(peer, oldest, nowMillis)
+                // Asking only for the oldest unit's parents would gain one round per round trip, which is too slow.
+                if (!requestAncestors(peer, oldest, nowMillis)
                         && !newest.equals(oldest)
-                        && isOverdue(newest, nowMillis)) {
+                        && nowMillis >= getFetchMillis(newest, newest.findAwaitedSlot())) {
                     requestAncestors(peer, newest, nowMillis);
                 }
             }
@@ -185,9 +182,9 @@ public final class UnitFetcher {
             PendingUnit oldest = pendingUnits.findOldestUnit(peer);
             if (oldest != null
                     && source.request == null
-                    && !source.isRetryDelayed(nowMillis)
+                    && !source.isRetryDelayed(nowMillis, RETRY_DELAY_MILLIS)
                     && (!failedSources.hasFailed(peer) || nowMillis >= oldest.getReceivedMillis() + CLAIM_MILLIS)
-                    && isOverdue(oldest, nowMillis)) {
+                    && nowMillis >= getFetchMillis(oldest, oldest.findAwaitedSlot())) {
                 peersByArrival.put((oldest.getReceivedMillis() - nowMillis) * sources.size() + peer, peer);
             }
         }
@@ -208,22 +205,6 @@ public final class UnitFetcher {
         } else if (nowMillis >= deadlineMillis) {
             deliveries.pingPeer(peer);
         }
-    }
-
-    private boolean canRequestBacklog(int peer, PendingUnit newest, long nowMillis) {
-        return isDeep(newest) && canSendDeepRequest(peer, nowMillis) && isOverdue(newest, nowMillis);
-    }
-
-    private boolean isDeep(PendingUnit anchor) {
-        return anchor.getReference().round() > graph.getQuorumRound() + DEEP_REQUEST_ROUNDS;
-    }
-
-    private boolean canSendDeepRequest(int peer, long nowMillis) {
-        return nowMillis >= sources.get(peer).deepRetryMillis && countDeepRequests(nowMillis) < MAX_DEEP_REQUESTS;
-    }
-
-    private boolean isOverdue(PendingUnit unit, long nowMillis) {
-        return nowMillis >= getFetchMillis(unit, unit.findAwaitedSlot());
     }
 
     /** Returns when to request the ancestor of unit in slot. */
@@ -259,8 +240,11 @@ public final class UnitFetcher {
                 .filter(slot -> !isCurrent(claims.get(slot), nowMillis) && nowMillis >= getFetchMillis(unit, slot))
                 .toList();
         Source source = sources.get(peer);
-        boolean isDeep = isDeep(anchor);
-        if ((slots.isEmpty() && !missing.needsParentList()) || (isDeep && !canSendDeepRequest(peer, nowMillis))) {
+        boolean isDeep = anchor.getReference().round() > graph.getQuorumRound() + DEEP_REQUEST_ROUNDS;
+        if ((slots.isEmpty() && !missing.needsParentList())
+                || (isDeep
+                        && (source.isRetryDelayed(nowMillis, DEEP_RETRY_DELAY_MILLIS)
+                                || countDeepRequests(nowMillis) >= MAX_DEEP_REQUESTS))) {
             return false;
         }
         // Each peer may have linked another variant of a forker's unit, so a reply for that slot replaces no other.
@@ -331,8 +315,5 @@ public final class UnitFetcher {
         source.request = null;
         source.isUnreliable = !source.hasProgress;
         source.closedMillis = ports.clock().getMonotonicMillis();
-        if (request.isDeep() && source.isUnreliable) {
-            source.deepRetryMillis = source.closedMillis + DEEP_RETRY_DELAY_MILLIS;
-        }
     }
 }

@@ -259,7 +259,10 @@ public final class ConsensusCore {
         }
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());
         if (canCreateUnit()) {
-            deadlineMillis = Math.min(deadlineMillis, creator.createUnitIfDue(recovery::requestPermission));
+            deadlineMillis = Math.min(
+                    deadlineMillis,
+                    creator.createUnitIfDue(
+                            chain.getDecidedHeight() - chain.getCertifiedHeight(), recovery::requestPermission));
         }
         if (synchronizer.shouldFetchUnits() && !ports.store().isFull()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());

@@ -27,6 +27,12 @@ import org.nauset.protocol.unit.UnitReference;
 public final class UnitCreator {
     /** A peer that lacks the newest unit for this long may have lost it. */
     private static final long DELIVERY_TIMEOUT_MILLIS = 400;
+    /** Up to this many decided heights await their checkpoints under load or at a fault's onset. */
+    private static final int MAX_UNPACED_HEIGHT_COUNT = 6;
+
+    private static final long INTERVAL_PER_HEIGHT_MILLIS = 50;
+    private static final long MAX_LAG_INTERVAL_MILLIS = 300;
+
     /** How soon to ask the parent selector again when it waits. */
     private static final long PARENT_POLL_MILLIS = 5;
 
@@ -72,15 +78,17 @@ public final class UnitCreator {
     }
 
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
-    public long createUnitIfDue(BooleanSupplier signingPermission) {
+    public long createUnitIfDue(long uncertifiedCount, BooleanSupplier signingPermission) {
         long quorumRound = graph.getQuorumRound();
         boolean isBehindCheckpoint = graph.getCertifiedHeight() > 0 && quorumRound <= graph.getCertifiedHeight();
         if (isSyncing || quorumRound < signing.getLastRound() || isBehindCheckpoint) {
             return Long.MAX_VALUE;
         }
         CoreSettings settings = context.settings();
-        long dueMillis =
-                createdMillis + (isIdle() ? settings.idleRoundIntervalMillis() : load.getRoundIntervalMillis());
+        long dueMillis = createdMillis
+                + (isIdle()
+                        ? settings.idleRoundIntervalMillis()
+                        : Math.max(load.getRoundIntervalMillis(), computeLagIntervalMillis(uncertifiedCount)));
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
         }
@@ -110,6 +118,12 @@ public final class UnitCreator {
                     .network()
                     .send(peer, new UnitMessage(newest.getStrongParentDigests(), graph.loadUnit(newest)));
         }
+    }
+
+    /** While liars withhold their shares, checkpoints need the slowest honest validator, so rounds must not outrun it. */
+    private static long computeLagIntervalMillis(long uncertifiedCount) {
+        return Math.clamp(
+                (uncertifiedCount - MAX_UNPACED_HEIGHT_COUNT) * INTERVAL_PER_HEIGHT_MILLIS, 0, MAX_LAG_INTERVAL_MILLIS);
     }
 
     /** An idle validator still follows a peer into a new round, so that a quorum is ready when work arrives. */

@@ -183,6 +183,24 @@ class OrderingFailureTest {
                 .hasSize(256 * 4 * 40);
     }
 
+    @Test
+    void roundsSlowDownWhileCheckpointsLagAndRecoverAfterwards() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof CheckpointShare);
+        cluster.runFor(2000);
+        assertThat(countRounds(cluster, 3000)).isBetween(9L, 11L);
+
+        cluster.dropDeliveries(_ -> false);
+        cluster.runFor(3000);
+        assertThat(countRounds(cluster, 3000)).isBetween(58L, 61L);
+    }
+
+    private static long countRounds(ScriptedCluster cluster, long durationMillis) {
+        long firstRound = cluster.getStatus(0).quorumRound();
+        cluster.runFor(durationMillis);
+        return cluster.getStatus(0).quorumRound() - firstRound;
+    }
+
     private static CarrierResult delayCarrier(int startHeight, int delayRounds) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.gcDepth = GC_DEPTH;

@@ -33,7 +33,7 @@ class SeededRunTest {
 
     @Test
     void quickSeedSetPassesAndReachesEveryRecoveryPath() {
-        Coverage coverage = runSeeds(1, 150, WITH_FAULTS);
+        Coverage coverage = runSeeds(1, 600, WITH_FAULTS);
         assertThat(List.of(
                         "coin_decisions",
                         "snapshot_installs",

@@ -171,7 +171,10 @@ class OrderingFailureTest {
         String[] payloads = Collections.nCopies(256, "full").toArray(String[]::new);
         for (int unitIndex = 0; unitIndex < 4 * 40; unitIndex++) {
             cluster.submitEnvelope(unitIndex % 4, cluster.signInstructions(256L * unitIndex, payloads));
-            cluster.runFor(unitIndex % 4 == 3 ? 50 : 0);
+            if (unitIndex % 4 == 3) {
+                long round = cluster.getStatus(0).quorumRound();
+                cluster.waitUntilAll("the next round", status -> status.quorumRound() > round);
+            }
         }
         cluster.runFor(30_000);
 

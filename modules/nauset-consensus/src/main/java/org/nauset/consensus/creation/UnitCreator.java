@@ -85,10 +85,8 @@ public final class UnitCreator {
             return Long.MAX_VALUE;
         }
         CoreSettings settings = context.settings();
-        long dueMillis = createdMillis
-                + (isIdle()
-                        ? settings.idleRoundIntervalMillis()
-                        : Math.max(load.getRoundIntervalMillis(), computeLagIntervalMillis(uncertifiedCount)));
+        long intervalMillis = isIdle() ? settings.idleRoundIntervalMillis() : load.getRoundIntervalMillis();
+        long dueMillis = createdMillis + Math.max(intervalMillis, computeLagIntervalMillis(uncertifiedCount));
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
         }

@@ -2,8 +2,8 @@
 
 A model that wrote none of the archive, repair, backfill or maintenance code followed the operator's guide on real clusters, injected
 faults, and then read every position. It also read the code that deletes or replaces data, and the tests that changed since 0.1.0. It
-read that code before its first run, so it was a better informed operator than a new one. Nobody else has checked its three fixes in
-this way.
+read that code before its first run, so it was a better informed operator than a new one. A second model then
+[repeated the check](#repetition).
 
 ## Method
 
@@ -78,6 +78,15 @@ must be in the archive directory to be converted; a restart needs some free spac
 | `RetentionTest` | The bound that fell from 180 to 160 permits keeping more, not less. The two deleted cases tested segment copies; `ArchiveTest` replaces them. |
 | `RetentionRepairTest`, `StoredFormatTest`, `LogStoreTest`, `FailedSyncTest` | As strict or stricter |
 | `BatchLimitTest`, `OrderingFailureTest`, `TimedRunTest` | The first two keep their outcomes with a changed setup. One case of the third, for the option `--avoid-late-parents`, gave way to two for relays. |
+
+## Repetition
+
+The archive's checks before retention were [rate-limited](archive-latency.md) afterwards. A model that wrote none of this code read that
+change and the three fixes, and found no fault. It ran the eight clusters once on commit 3a9ae6f, with the same script and new random
+offsets for the flipped bits. In the table's order they gave 6,079, 8,084, 9,671, 6,943, 7,794, 5,931, 4,300 and 4,918 receipts, 53,720 in
+all. Every validator returned every position, none differed from its receipt, all 60 audits passed, and equally named block files were identical.
+
+This load is far below the limit of 32 MiB/s, so it does not show that retention keeps up at the limit. `ArchiveCheckRateTest` covers the rate.
 
 ## Left open
 

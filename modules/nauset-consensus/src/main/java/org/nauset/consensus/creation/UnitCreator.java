@@ -85,8 +85,10 @@ public final class UnitCreator {
             return Long.MAX_VALUE;
         }
         CoreSettings settings = context.settings();
-        long intervalMillis = isIdle() ? settings.idleRoundIntervalMillis() : load.getRoundIntervalMillis();
-        long dueMillis = createdMillis + Math.max(intervalMillis, computeLagIntervalMillis(uncertifiedCount));
+        long dueMillis = createdMillis
+                + (isIdle()
+                        ? settings.idleRoundIntervalMillis()
+                        : Math.max(load.getRoundIntervalMillis(), computeLagIntervalMillis(uncertifiedCount)));
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
         }

@@ -190,17 +190,18 @@ class OrderingFailureTest {
     void roundsSlowDownWhileCheckpointsLagAndRecoverAfterwards() {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
         cluster.dropDeliveries(delivery -> delivery.message() instanceof CheckpointShare);
-        cluster.runFor(2000);
-        assertThat(countRounds(cluster, 3000)).isBetween(9L, 11L);
+        countRoundsUnderLoad(cluster, 0);
+        assertThat(countRoundsUnderLoad(cluster, 300)).isBetween(9L, 11L);
 
         cluster.dropDeliveries(_ -> false);
-        cluster.runFor(3000);
-        assertThat(countRounds(cluster, 3000)).isBetween(58L, 61L);
+        countRoundsUnderLoad(cluster, 600);
+        assertThat(countRoundsUnderLoad(cluster, 900)).isBetween(58L, 61L);
     }
 
-    private static long countRounds(ScriptedCluster cluster, long durationMillis) {
+    /** Submits for 3 s. */
+    private static long countRoundsUnderLoad(ScriptedCluster cluster, long firstSequence) {
         long firstRound = cluster.getStatus(0).quorumRound();
-        cluster.runFor(durationMillis);
+        cluster.runLoad(firstSequence, 300, cluster.listRunningIndexes());
         return cluster.getStatus(0).quorumRound() - firstRound;
     }
 

@@ -83,10 +83,6 @@ final class ClientConnection {
         closeActions.add(() -> taskCancellation.run());
     }
 
-    Account getAccount() {
-        return account;
-    }
-
     InetSocketAddress getRemoteAddress() {
         return remoteAddress;
     }

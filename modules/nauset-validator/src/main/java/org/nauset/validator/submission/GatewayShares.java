@@ -37,10 +37,11 @@ final class GatewayShares {
                         <= envelopeCountsByMember[memberIndex];
     }
 
+    /** Returns the gateway's newest queued submission, or null if there is none or its run is full. */
     @Nullable
-    Submission findNewestSubmission(Digest gatewayId) {
+    Submission findOpenRunTail(Digest gatewayId) {
         QueuedGateway gateway = gatewaysById.get(gatewayId);
-        return gateway == null ? null : gateway.newest;
+        return gateway == null || gateway.newest.run.isFull() ? null : gateway.newest;
     }
 
     void recordQueued(Submission submission) {

@@ -53,10 +53,6 @@ final class MemberShares {
         }
     }
 
-    long getQueuedCost(int memberIndex) {
-        return queuedCosts[memberIndex];
-    }
-
     /** Whether an envelope would be taken within unitCount units, if the others keep up their current use. Each member may queue one envelope of any size. */
     boolean hasRoom(int memberIndex, int cost, double unitCost, double unitCount) {
         return queuedCosts[memberIndex] == 0

@@ -223,8 +223,8 @@ public final class SubmissionQueue implements EnvelopeQueue {
 
     /** An envelope that continues its gateway's newest queued one will merge with it, and needs no signature of its own. */
     private int computeCost(Envelope envelope) {
-        Submission previous = gatewayShares.findNewestSubmission(envelope.getClientId());
-        int cost = previous != null && !previous.run.isFull() && envelope.isContinuationOf(previous.envelope)
+        Submission previous = gatewayShares.findOpenRunTail(envelope.getClientId());
+        int cost = previous != null && envelope.isContinuationOf(previous.envelope)
                 ? envelope.getEncoded().getLength() - Envelope.OVERHEAD_BYTES
                 : Math.max(
                         UnitPayload.getFramedBytes(envelope),
@@ -250,8 +250,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
         // Runs that wait for the merge delay are no backlog.
         unitCount += Math.min(MAX_QUEUE_UNIT_COUNT, queued.getDelayedCost() / unitCost);
         // A busy gateway must not keep the other gateways of its member out, so those with few envelopes may use twice
-        // the
-        // member's share. That delays only this member.
+        // the member's share. That delays only this member.
         int shareFactor = gatewayShares.isBelowShare(gatewayId, memberIndex) ? 2 : 1;
         return shares.hasRoom(memberIndex, cost, unitCost, shareFactor * unitCount);
     }
@@ -259,10 +258,9 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private Submission addSubmission(Digest key, Envelope envelope, int memberIndex, int cost) {
         long nowMillis = clock.getMonotonicMillis();
         double finishTime = shares.assignFinishTime(memberIndex, cost);
-        Submission previous = gatewayShares.findNewestSubmission(envelope.getClientId());
-        EnvelopeRun run = previous != null && !previous.run.isFull()
-                ? previous.run
-                : new EnvelopeRun(finishTime, nowMillis, mergeDelayMillis == 0);
+        Submission previous = gatewayShares.findOpenRunTail(envelope.getClientId());
+        EnvelopeRun run =
+                previous != null ? previous.run : new EnvelopeRun(finishTime, nowMillis, mergeDelayMillis == 0);
         run.addCost(cost);
         Submission submission = new Submission(envelope, memberIndex, cost, nowMillis, run, acceptedCount++);
         queueSubmission(submission);

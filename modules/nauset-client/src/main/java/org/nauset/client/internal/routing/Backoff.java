@@ -17,9 +17,4 @@ public final class Backoff {
         long delay = (long) Math.min((double) maxDelay, Math.scalb((double) initialDelay, attemptIndex));
         return delay + random.nextLong(delay / 2 + 1);
     }
-
-    /** Returns from 1 to 1.5 times delayNanos. */
-    public static long addJitter(long delayNanos) {
-        return delayNanos + ThreadLocalRandom.current().nextLong(delayNanos / 2 + 1);
-    }
 }

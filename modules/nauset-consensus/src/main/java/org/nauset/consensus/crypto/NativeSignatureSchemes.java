@@ -1,28 +1,12 @@
 package org.nauset.consensus.crypto;
 
 import org.nauset.protocol.crypto.BlsKeys;
-import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.crypto.VerifyingKey;
+import org.nauset.protocol.crypto.NativeKeyDecoder;
 
 /** The production signature schemes. */
-public final class NativeSignatureSchemes implements SignatureSchemes {
+public final class NativeSignatureSchemes extends NativeKeyDecoder implements SignatureSchemes {
     public NativeSignatureSchemes() {
         BlsKeys.loadLibrary();
-    }
-
-    @Override
-    public VerifyingKey decodeEd25519Key(byte[] publicKey) {
-        return Ed25519Keys.decodeVerifyingKey(publicKey);
-    }
-
-    @Override
-    public boolean isAdmissibleEd25519Key(byte[] publicKey) {
-        return Ed25519Keys.isAdmissibleKey(publicKey);
-    }
-
-    @Override
-    public VerifyingKey decodeBlsKey(byte[] publicKey) {
-        return BlsKeys.decodeVerifyingKey(publicKey);
     }
 
     @Override

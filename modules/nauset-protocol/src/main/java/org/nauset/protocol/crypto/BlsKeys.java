@@ -1,6 +1,7 @@
 package org.nauset.protocol.crypto;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
@@ -63,6 +64,11 @@ public final class BlsKeys {
     /** Loads the native library into this class loader. */
     public static void loadLibrary() {
         P1.generator();
+    }
+
+    /** Returns whether {@code publicKey} is the compressed public key of the scalar zero. */
+    static boolean isKeyAtInfinity(byte[] publicKey) {
+        return Arrays.equals(publicKey, new P2().compress());
     }
 
     /** Checks only the flags of the encoding. */

@@ -1,5 +1,7 @@
 package org.nauset.protocol.encoding;
 
+import com.google.common.base.Utf8;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -77,6 +79,15 @@ public final class ByteReader {
     /** Returns a slice of the input. */
     public Bytes readBytes() {
         return readFixedBytes(readInt());
+    }
+
+    /** Reads UTF-8 text of at most maxBytes. */
+    public String readString(String name, int maxBytes) {
+        byte[] encoded = readFixedBytes(readCount(name + "Bytes", maxBytes)).toByteArray();
+        if (!Utf8.isWellFormed(encoded)) {
+            throw new MalformedException(name + " is not valid UTF-8");
+        }
+        return new String(encoded, StandardCharsets.UTF_8);
     }
 
     public BitSet readBitSet(String name, int bitCount) {

@@ -22,7 +22,14 @@ public enum Domain {
     SNAPSHOT("snapshot"),
     TLS_ENDORSEMENT("tls-endorsement"),
     CLIENT_AUTHENTICATION("client-authentication"),
-    CEREMONY("ceremony");
+    CEREMONY("ceremony"),
+    ANNOUNCEMENT("announcement"),
+    CONTROL_RECORD("control-record"),
+    CONTROL_SIGNATURES("control-signatures"),
+    CONTROL_BATCH("control-batch"),
+    DEALING("dealing"),
+    DEALING_REQUEST("dealing-request"),
+    COMMITMENTS("commitments");
 
     @SuppressWarnings("ImmutableEnumChecker") // Bytes is immutable.
     private final Bytes tag;

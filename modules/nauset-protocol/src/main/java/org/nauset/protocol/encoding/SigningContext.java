@@ -1,6 +1,6 @@
 package org.nauset.protocol.encoding;
 
-/** Binds a signature to one cluster, epoch and format version. The epoch is 0 until membership can change. */
+/** Binds a signature to one cluster, epoch and format version. Checkpoints and all that clients sign use epoch 0. */
 public record SigningContext(Digest clusterId, int epoch) {
     public static final int FORMAT_VERSION = 1;
 

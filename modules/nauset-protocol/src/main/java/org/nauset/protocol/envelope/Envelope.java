@@ -28,7 +28,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 public final class Envelope {
     public static final int SIGNATURE_BYTES = 64;
     /** Encoded size without the payloads and their 4-byte lengths. */
-    public static final int OVERHEAD_BYTES = 2 + 2 * Digest.SIZE_BYTES + Long.BYTES + Integer.BYTES + SIGNATURE_BYTES;
+    public static final int OVERHEAD_BYTES = ProtocolParameters.ENVELOPE_OVERHEAD_BYTES;
 
     private static final Bytes UNSIGNED = Bytes.wrap(new byte[SIGNATURE_BYTES]);
 

@@ -40,9 +40,7 @@ public final class GenesisFile {
             List<ClientIdentity> initialClients) {}
 
     public static Genesis read(Path file) {
-        String json = TextFiles.readText(file, MAX_FILE_SIZE_BYTES);
-        try {
-            GenesisDocument document = JsonDocuments.parseDocument(json, GenesisDocument.class);
+        return JsonDocuments.readFile(file, MAX_FILE_SIZE_BYTES, GenesisDocument.class, document -> {
             MalformedException.checkRange("format_version", document.formatVersion(), FORMAT_VERSION, FORMAT_VERSION);
             Genesis genesis = new Genesis(
                     document.timestampMillis(),
@@ -54,9 +52,7 @@ public final class GenesisFile {
                     document.initialClients());
             checkStructure(genesis);
             return genesis;
-        } catch (IllegalArgumentException | MalformedException e) {
-            throw new ConfigException(file, String.valueOf(e.getMessage()), e);
-        }
+        });
     }
 
     public static void write(Path file, Genesis genesis) {
@@ -75,7 +71,7 @@ public final class GenesisFile {
                 genesis.beaconPublicKey(),
                 genesis.checkpointPublicKey(),
                 genesis.initialClients());
-        TextFiles.writeText(file, JsonDocuments.formatDocument(document, true) + "\n");
+        JsonDocuments.writeFile(file, document);
     }
 
     /** @throws IllegalArgumentException if a public key is not a point of prime order */

@@ -19,8 +19,11 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Locale;
+import java.util.function.Function;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
 
 /**
  * Strict JSON for records: snake_case names, lower-case enums and {@link Bytes} in hexadecimal. An unknown, missing,
@@ -56,6 +59,21 @@ public final class JsonDocuments {
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(describeFailure(e), e);
         }
+    }
+
+    /** @throws ConfigException if {@code file} is not a {@code type}, or {@code converter} rejects its content */
+    public static <T, R> R readFile(Path file, int maxSizeBytes, Class<T> type, Function<T, R> converter) {
+        String json = TextFiles.readText(file, maxSizeBytes);
+        try {
+            return converter.apply(parseDocument(json, type));
+        } catch (IllegalArgumentException | MalformedException e) {
+            throw new ConfigException(file, String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** Durably and atomically creates or replaces {@code file}. */
+    public static void writeFile(Path file, Object document) {
+        TextFiles.writeText(file, formatDocument(document, true) + "\n");
     }
 
     /** Returns {@code document} on one line, or indented on several, without a final newline. */

@@ -1,6 +1,7 @@
 package org.nauset.protocol.genesis;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -31,11 +32,7 @@ public record Genesis(
         int validatorCount = members.size();
         checkValidatorCount(validatorCount);
         MalformedException.checkRange("timestamp_millis", timestampMillis, 0, ByteReader.MAX_COUNTER);
-        MalformedException.checkRange(
-                "priority_tier_size",
-                parameters.priorityTierSize(),
-                computeFaultBound(validatorCount) + 1L,
-                validatorCount);
+        parameters.checkPriorityTierSize(validatorCount);
         for (ClientIdentity client : initialClients) {
             MalformedException.checkRange("member", client.memberIndex(), 0, validatorCount - 1L);
         }
@@ -65,6 +62,27 @@ public record Genesis(
 
     public int getQuorumSize() {
         return computeQuorumSize(members.size());
+    }
+
+    /** The committee of epoch 0, in which committee indexes equal member indexes. */
+    public Committee createCommittee() {
+        return new Committee(
+                0,
+                Committee.FIRST_PROTOCOL_VERSION,
+                parameters,
+                IntStream.range(0, members.size())
+                        .mapToObj(index -> members.get(index).createMember(index))
+                        .toList(),
+                members.size());
+    }
+
+    /** The threshold public keys of epoch 0. */
+    public EpochKeys createEpochKeys() {
+        return new EpochKeys(
+                beaconPublicKey,
+                checkpointPublicKey,
+                members.stream().map(GenesisMember::beaconSharePublicKey).toList(),
+                members.stream().map(GenesisMember::checkpointSharePublicKey).toList());
     }
 
     /** Hashes the whole genesis, so callers keep the result. */

@@ -13,6 +13,10 @@ public record GenesisMember(
         Bytes beaconSharePublicKey,
         Bytes checkpointSharePublicKey) {
 
+    Member createMember(int memberIndex) {
+        return new Member(memberIndex, name, peerAddress, clientAddress, validatorPublicKey, memberPublicKey, false);
+    }
+
     void write(ByteWriter writer) {
         writer.writeString(name)
                 .writeString(peerAddress)

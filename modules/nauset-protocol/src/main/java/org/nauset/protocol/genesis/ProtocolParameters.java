@@ -1,8 +1,11 @@
 package org.nauset.protocol.genesis;
 
+import java.util.function.ToIntFunction;
+import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.envelope.Envelope;
 
 /**
  * Parameters on which all validators must agree.
@@ -35,6 +38,12 @@ public record ProtocolParameters(
 
     public static final int MAX_ENVELOPE_INSTRUCTIONS = 256;
 
+    /** An envelope's encoded size without the payloads and their 4-byte lengths. */
+    public static final int ENVELOPE_OVERHEAD_BYTES =
+            2 + 2 * Digest.SIZE_BYTES + Long.BYTES + Integer.BYTES + Ed25519Keys.SIGNATURE_SIZE_BYTES;
+
+    private static final int MAX_FIXED_VOTE_COUNT = 16;
+
     public ProtocolParameters {
         MalformedException.checkRange("max_unit_bytes", maxUnitBytes, 1024, UNIT_BYTES_LIMIT);
         MalformedException.checkRange(
@@ -43,7 +52,7 @@ public record ProtocolParameters(
                 512,
                 Math.min(ENVELOPE_BYTES_LIMIT, maxUnitBytes - Integer.BYTES));
         MalformedException.checkRange(
-                "max_payload_bytes", maxPayloadBytes, 64, maxEnvelopeBytes - Envelope.OVERHEAD_BYTES - Integer.BYTES);
+                "max_payload_bytes", maxPayloadBytes, 64, maxEnvelopeBytes - ENVELOPE_OVERHEAD_BYTES - Integer.BYTES);
         MalformedException.checkRange("max_unit_envelopes", maxUnitEnvelopes, 1, 1 << 16);
         MalformedException.checkRange("max_unit_instructions", maxUnitInstructions, MAX_ENVELOPE_INSTRUCTIONS, 1 << 18);
         MalformedException.checkRange("gc_depth", gcDepth, 2, 1000);
@@ -76,8 +85,52 @@ public record ProtocolParameters(
                 256);
     }
 
+    /** The parameters for another validator count. Those that have the old count's default get the new count's. */
+    public ProtocolParameters adaptToValidatorCount(int oldCount, int newCount) {
+        ProtocolParameters oldDefaults = createDefaults(oldCount);
+        ProtocolParameters newDefaults = createDefaults(newCount);
+        ToIntFunction<ToIntFunction<ProtocolParameters>> adapter = getter ->
+                getter.applyAsInt(getter.applyAsInt(this) == getter.applyAsInt(oldDefaults) ? newDefaults : this);
+        return new ProtocolParameters(
+                maxPayloadBytes,
+                maxEnvelopeBytes,
+                Math.max(maxEnvelopeBytes + Integer.BYTES, adapter.applyAsInt(ProtocolParameters::maxUnitBytes)),
+                adapter.applyAsInt(ProtocolParameters::maxUnitEnvelopes),
+                adapter.applyAsInt(ProtocolParameters::maxUnitInstructions),
+                fixedVotes,
+                Math.max(
+                        newDefaults.priorityTierSize,
+                        Math.min(newCount, adapter.applyAsInt(ProtocolParameters::priorityTierSize))),
+                gcDepth,
+                sequenceWindow,
+                snapshotInterval,
+                maxGatewaysPerMember,
+                maxReadersPerMember);
+    }
+
     public int getMaxClientsPerMember(ClientRole role) {
         return role == ClientRole.GATEWAY ? maxGatewaysPerMember : maxReadersPerMember;
+    }
+
+    void checkPriorityTierSize(int validatorCount) {
+        MalformedException.checkRange(
+                "priority_tier_size", priorityTierSize, Genesis.computeFaultBound(validatorCount) + 1L, validatorCount);
+    }
+
+    static ProtocolParameters read(ByteReader reader) {
+        return new ProtocolParameters(
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readString("fixedVotes", MAX_FIXED_VOTE_COUNT),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readInt());
     }
 
     void write(ByteWriter writer) {

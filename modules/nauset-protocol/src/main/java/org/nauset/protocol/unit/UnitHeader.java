@@ -3,7 +3,7 @@ package org.nauset.protocol.unit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -70,7 +70,7 @@ public record UnitHeader(
                 reader.readDigest(),
                 reader.readList("weakParentCount", Genesis.MAX_VALIDATOR_COUNT, UnitReference::read),
                 reader.readDigest(),
-                reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));
+                reader.copyFixedBytes(BlsKeys.SIGNATURE_SIZE_BYTES));
     }
 
     void write(ByteWriter writer) {

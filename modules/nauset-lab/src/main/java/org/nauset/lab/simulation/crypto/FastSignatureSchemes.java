@@ -104,6 +104,11 @@ public final class FastSignatureSchemes implements SignatureSchemes {
     }
 
     @Override
+    public VerifyingKey decodeShareKey(byte[] publicKey) {
+        return decodeElement(publicKey) == 0 ? (_, _) -> false : decodeBlsKey(publicKey);
+    }
+
+    @Override
     public byte[] combineShares(int[] signerIndexes, byte[][] shares) {
         // The sum is kept as one fraction, which needs one inversion instead of one per share.
         long sumNumerator = 0;

@@ -1,0 +1,62 @@
+package org.nauset.protocol.control;
+
+import java.util.List;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Genesis;
+
+/**
+ * One validator's unproven report on the change of committee. All indexes are member indexes.
+ *
+ * @param missingAcknowledgements the recipients that have not acknowledged this validator's dealing
+ * @param missingReadyMembers the recipients whose ready signature this validator lacks
+ * @param obstacle why this validator is not ready, or empty
+ */
+public record ChangeStatus(
+        int epoch,
+        ChangeState state,
+        List<PendingApprovals> pendingApprovals,
+        List<Integer> missingAcknowledgements,
+        List<Integer> missingReadyMembers,
+        String obstacle) {
+    /** How many different proposals a validator accepts from one member at one counter. */
+    public static final int MAX_PROPOSALS_PER_MEMBER = 4;
+
+    private static final int MAX_OBSTACLE_BYTES = 4096;
+
+    /** The approvals collected for a start or cancel record that is not ordered yet. */
+    public record PendingApprovals(Digest statementDigest, Signatures signatures) {}
+
+    public static ChangeStatus decode(Bytes encoded) {
+        return ByteReader.decode(
+                encoded,
+                reader -> new ChangeStatus(
+                        reader.readCount("epoch", Integer.MAX_VALUE),
+                        ChangeState.read(reader),
+                        reader.readList(
+                                "pendingCount",
+                                MAX_PROPOSALS_PER_MEMBER * Genesis.MAX_VALIDATOR_COUNT + 1,
+                                input -> new PendingApprovals(input.readDigest(), Signatures.read(input))),
+                        readIndexes(reader),
+                        readIndexes(reader),
+                        reader.readString("obstacle", MAX_OBSTACLE_BYTES)));
+    }
+
+    public Bytes encode() {
+        ByteWriter writer = new ByteWriter().writeInt(epoch);
+        state.write(writer);
+        return writer.writeList(
+                        pendingApprovals,
+                        (pending, output) -> pending.signatures.write(output.writeDigest(pending.statementDigest)))
+                .writeList(missingAcknowledgements, (index, output) -> output.writeUnsignedShort(index))
+                .writeList(missingReadyMembers, (index, output) -> output.writeUnsignedShort(index))
+                .writeString(obstacle)
+                .toBytes();
+    }
+
+    private static List<Integer> readIndexes(ByteReader reader) {
+        return reader.readList("memberCount", Genesis.MAX_VALIDATOR_COUNT, ByteReader::readUnsignedShort);
+    }
+}

@@ -1,0 +1,69 @@
+package org.nauset.protocol.epoch;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.KeyDecoder;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Genesis;
+
+/** Every epoch from the genesis to the newest known one, with their proofs. Immutable. */
+public final class EpochChain {
+    private final List<Epoch> epochs;
+    private final List<EpochProof> proofs;
+
+    private EpochChain(List<Epoch> epochs, List<EpochProof> proofs) {
+        this.epochs = epochs;
+        this.proofs = proofs;
+    }
+
+    /** Hashes the whole genesis, so callers keep the result. */
+    public static EpochChain create(Genesis genesis) {
+        return new EpochChain(List.of(Epoch.createFirst(genesis)), List.of());
+    }
+
+    /** @throws MalformedException unless proof starts the epoch after the newest */
+    public EpochChain append(EpochProof proof, KeyDecoder decoder) {
+        proof.verifyProof(getNewest(), decoder);
+        return appendTrusted(proof);
+    }
+
+    /** For a proof that the caller has built or verified. */
+    public EpochChain appendTrusted(EpochProof proof) {
+        MalformedException.checkRange("epoch", proof.getEpochNumber(), epochs.size(), epochs.size());
+        return new EpochChain(
+                Stream.concat(
+                                epochs.stream(),
+                                Stream.of(proof.createEpoch(getNewest().clusterId())))
+                        .toList(),
+                Stream.concat(proofs.stream(), Stream.of(proof)).toList());
+    }
+
+    public Epoch getNewest() {
+        return epochs.get(epochs.size() - 1);
+    }
+
+    /** @throws MalformedException if the epoch is not known */
+    public Epoch getEpoch(int number) {
+        return epochs.get((int) MalformedException.checkRange("epoch", number, 0, epochs.size() - 1L));
+    }
+
+    /** By epoch number. */
+    public List<Epoch> getEpochs() {
+        return epochs;
+    }
+
+    /** The epoch that orders the block at height, unless an unknown later one does. */
+    public Epoch findEpochAtHeight(long height) {
+        int number = epochs.size() - 1;
+        while (number > 0 && epochs.get(number).startHeight() >= height) {
+            number--;
+        }
+        return epochs.get(number);
+    }
+
+    /** Element i starts epoch i + 1. */
+    public List<EpochProof> getProofs() {
+        return proofs;
+    }
+}

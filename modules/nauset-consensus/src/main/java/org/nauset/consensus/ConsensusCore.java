@@ -3,7 +3,9 @@ package org.nauset.consensus;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.block.BatchLimit;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.ReplicatedState;
@@ -29,6 +31,7 @@ import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.AlertSigner;
 import org.nauset.consensus.fork.ForkRegistry;
 import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
@@ -36,6 +39,8 @@ import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
+import org.nauset.consensus.message.EpochProofReply;
+import org.nauset.consensus.message.EpochProofRequest;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.ForkProofMessage;
@@ -68,19 +73,18 @@ import org.nauset.consensus.sync.Synchronizer;
 import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitReference;
 
-/**
- * One validator's protocol logic. It wires the parts together and routes input to them. All methods except {@link
- * #getClientRegistry} belong to one thread. An exception means a violated invariant, and must stop the validator.
- */
-public final class ConsensusCore {
+/** The core of a validator that votes. It wires the parts together and routes input to them. */
+public final class ConsensusCore implements EpochCore {
     /** Pending units are retried at least this often, which also expires them. */
     private static final long PENDING_RETRY_MILLIS = 1000;
 
@@ -124,18 +128,25 @@ public final class ConsensusCore {
     private final StatusExchange statusExchange;
     private long pendingRetryMillis = Long.MIN_VALUE;
 
-    public ConsensusCore(ClusterContext cluster, CoreSettings settings, ValidatorKeys keys, CorePorts ports) {
+    /** @param recordSource returns the control record for the next own unit, given the executed state */
+    public ConsensusCore(
+            ClusterContext cluster,
+            CoreSettings settings,
+            ValidatorKeys keys,
+            CorePorts ports,
+            Ledger ledger,
+            Function<ChangeState, @Nullable ControlRecord> recordSource) {
         this.ports = ports;
         context = new CoreContext(cluster, settings, keys, ports, new PeerOutbox(ports.network(), ports.clock()));
-        Genesis genesis = cluster.getGenesis();
-        int validatorCount = genesis.getValidatorCount();
-        state = new ReplicatedState(cluster);
+        Committee committee = cluster.getCommittee();
+        int validatorCount = committee.getValidatorCount();
+        state = new ReplicatedState(cluster.getEpoch(), ledger);
         graph = new UnitGraph(
-                genesis, state.getHistory(), ports.store(), settings.tuning().unitCacheBytes());
-        pendingUnits = new PendingUnits(genesis, settings.tuning().pendingUnitBytes());
+                committee, state.getHistory(), ports.store(), settings.tuning().unitCacheBytes());
+        pendingUnits = new PendingUnits(committee, settings.tuning().pendingUnitBytes());
         ParentResolver resolver = new ParentResolver(graph, pendingUnits);
-        admission =
-                new UnitAdmission(genesis.parameters(), graph, pendingUnits, resolver, ports, new AdmissionListener());
+        admission = new UnitAdmission(
+                committee.parameters(), graph, pendingUnits, resolver, ports, new AdmissionListener());
         forks = new ForkRegistry(settings.validatorIndex(), ports);
         certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
         alertSender = new AlertSender(context, graph, forks, certificates, shareOffenders);
@@ -145,13 +156,14 @@ public final class ConsensusCore {
         fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks::isMuted, deliveries);
         fetchServer = new FetchServer(context, graph, alertSender, certificates);
         beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
-        orderer = new Orderer(validatorCount, genesis.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
+        orderer =
+                new Orderer(validatorCount, committee.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
         verification = new EnvelopeVerification(
-                genesis, settings, graph, state.getLedger().getRegistry(), context.outbox(), ports);
+                committee, settings, graph, state.getLedger().getRegistry(), context.outbox(), ports);
         chain = new BlockChain(context, state, graph, verification, shareOffenders, new ChainListener());
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
-        load = new LoadEstimator(genesis, settings, context.getNowMillis());
+        load = new LoadEstimator(committee, settings, context.getNowMillis());
         ownEnvelopes = new OwnEnvelopes(
                 ports.envelopes(),
                 new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty));
@@ -162,6 +174,7 @@ public final class ConsensusCore {
                 new ParentSelector(context, graph, this::isFaulty),
                 signing,
                 ownEnvelopes,
+                () -> recordSource.apply(state.getChange()),
                 load,
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
@@ -172,13 +185,18 @@ public final class ConsensusCore {
                 chain,
                 peerHeights,
                 historyReports,
-                new HeldUnits(genesis, graph, pendingUnits, verification::isAttested));
+                new HeldUnits(committee, graph, pendingUnits, verification::isAttested));
         syncServer = new SyncServer(validatorCount, ports);
         statusExchange =
                 new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks, alertSender);
     }
 
-    /** Rebuilds the state from the store, which must have been synced since it was opened. */
+    /** See {@link RecoveryProtocol#inheritPermission}. */
+    public void inheritPermission(ConsensusCore previous) {
+        recovery.inheritPermission(previous.recovery);
+    }
+
+    @Override
     public void start() {
         chain.replayStore();
         Map<String, Bytes> safetyRecords = ports.store().getSafetyRecords();
@@ -197,6 +215,7 @@ public final class ConsensusCore {
         synchronizer.start();
     }
 
+    @Override
     public void handlePeerConnected(int peer) {
         statusExchange.handlePeerConnected(peer);
         recovery.handlePeerConnected(peer);
@@ -204,6 +223,7 @@ public final class ConsensusCore {
         maintenance.handlePeerConnected(peer);
     }
 
+    @Override
     public void handleMessage(int peer, VerifiedMessage verified) {
         if (forks.isMuted(peer)) {
             return;
@@ -241,10 +261,12 @@ public final class ConsensusCore {
             case StoredHeights report -> historyReports.handleReport(peer, report);
             case SnapshotRequest request -> syncServer.handleSnapshotRequest(peer, request);
             case SnapshotReply reply -> synchronizer.handleSnapshotReply(peer, reply);
+            // The EpochRunner handles these.
+            case EpochProofRequest _, EpochProofReply _ -> {}
         }
     }
 
-    /** Does the work that the input so far allows. Returns the monotonic time by which to call it again. */
+    @Override
     public long runStep() {
         if (ports.store().isFull()) {
             // No block is certified now, and retention still has to follow the peers.
@@ -287,15 +309,33 @@ public final class ConsensusCore {
         return Math.min(deadlineMillis, context.outbox().getDeadlineMillis());
     }
 
+    @Override
+    public void stop() {
+        context.outbox().flushMessages();
+        ownEnvelopes.requeueBelow(Long.MAX_VALUE);
+    }
+
+    @Override
+    public BlockChain getChain() {
+        return chain;
+    }
+
+    @Override
+    public SigningState getSigningState() {
+        return signing;
+    }
+
     /** Thread-safe. */
     public ClientRegistry getClientRegistry() {
         return state.getLedger().getRegistry();
     }
 
+    @Override
     public List<ForkProof> listForkProofs() {
         return forks.listProofs();
     }
 
+    @Override
     public CoreStatus getStatus() {
         CoreStatus.Phase phase = recovery.getPhase();
         return new CoreStatus(
@@ -323,8 +363,8 @@ public final class ConsensusCore {
 
     /** Rounds wait for verification, and for checkpoints, which bounds the DAG when either stalls. */
     private boolean canCreateUnit() {
-        // While deciding pauses for memory, the quorum round is about the height that it would have reached.
-        long reachedHeight = chain.isAtMemoryLimit() ? graph.getQuorumRound() : chain.getDecidedHeight();
+        // While deciding pauses for checkpoints, the quorum round is about the height that it would have reached.
+        long reachedHeight = chain.isAwaitingCheckpoints() ? graph.getQuorumRound() : chain.getDecidedHeight();
         return !ports.store().isFull()
                 && !verification.isBacklogged()
                 && !chain.isBacklogged()
@@ -336,7 +376,9 @@ public final class ConsensusCore {
     }
 
     private boolean isFaulty(int validatorIndex) {
-        return forks.isMuted(validatorIndex) || verification.isForger(validatorIndex);
+        return forks.isMuted(validatorIndex)
+                || verification.isForger(validatorIndex)
+                || chain.isRecordForger(validatorIndex);
     }
 
     private void decideBatches() {

@@ -4,21 +4,21 @@ import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.HistoryGaps;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.port.ValidatorStore.EntrySource;
 import org.nauset.consensus.port.ValidatorStore.LoggedUnit;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.storage.disk.Disk;
@@ -38,6 +38,7 @@ import org.nauset.storage.index.LogBlocks;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.BlockRow;
+import org.nauset.storage.log.EpochRules;
 import org.nauset.storage.log.LogCursor;
 import org.nauset.storage.log.LogState;
 import org.nauset.storage.log.LogWriter;
@@ -77,6 +78,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     /** As last appended to the log, except for later safety records. */
     private LogState state;
 
+    private EpochRules rules;
     private long rollLocation;
     private long segmentEntryCount;
     private int segmentBlockCount;
@@ -92,6 +94,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         this.settings = settings;
         this.tasks = tasks;
         this.lock = lock;
+        rules = EpochRules.createFirst(settings.genesis().parameters());
         LogDirectory directory =
                 LogDirectory.readEnds(new SpaceCheckedDisk(disk), settings.genesis(), settings.validatorIndex());
         files = directory.files();
@@ -167,17 +170,24 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     }
 
     @Override
+    public void selectEpoch(Committee committee) {
+        rules = new EpochRules(committee.epoch(), committee.protocolVersion(), committee.parameters());
+        state.safetyRecords().keySet().removeIf(key -> SafetyRecordKeys.isObsolete(key, committee.epoch()));
+    }
+
+    @Override
     public Map<String, Bytes> getSafetyRecords() {
-        return Collections.unmodifiableMap(new TreeMap<>(state.safetyRecords()));
+        return SafetyRecordKeys.selectRecords(state.safetyRecords(), rules.epoch());
     }
 
     @Override
     public void putSafetyRecord(String key, Bytes value) {
-        state.putSafetyRecord(key, value);
+        String storedKey = SafetyRecordKeys.createStoredKey(rules.epoch(), key);
+        state.putSafetyRecord(storedKey, value);
         log.appendRecord(
                 RecordType.SAFETY,
-                2 * Integer.BYTES + key.length() + value.getLength(),
-                writer -> LogState.writeSafetyRecord(key, value, writer));
+                2 * Integer.BYTES + storedKey.length() + value.getLength(),
+                writer -> LogState.writeSafetyRecord(storedKey, value, writer));
         updateSegment(0);
     }
 
@@ -201,7 +211,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     @Override
     public long appendUnit(Unit unit, List<UnitReference> parentHints) {
         rollSegmentIfFull();
-        long location = UnitRecords.appendUnit(log, unit, parentHints);
+        long location = UnitRecords.appendUnit(log, unit, parentHints, rules.epoch());
         replayWindow.addUnit(unit.getHeader().round());
         updateSegment(unit.getHeader().round());
         return location;
@@ -221,7 +231,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         List<EntrySource> usedSources = sources.stream()
                 .filter(source -> !source.includedInstructions().isEmpty())
                 .toList();
-        appendBlock(block, usedSources, content -> BlockRecords.appendBuiltBlock(log, content, usedSources));
+        appendBlock(block, usedSources, content -> BlockRecords.appendBuiltBlock(log, content, usedSources, rules));
     }
 
     @Override
@@ -368,6 +378,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
                 location = record.getEndLocation();
             }
         }
+        units.removeIf(unit -> unit.epoch() != rules.epoch());
         return units;
     }
 

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.storage.disk.Disk;
 
 /**
@@ -45,7 +46,7 @@ public record StoreSettings(
     private static final long SCRUB_PAUSE_MILLIS = 60_000;
 
     public StoreSettings {
-        MalformedException.checkRange("validator_index", validatorIndex, 0, genesis.getValidatorCount() - 1L);
+        MalformedException.checkRange("validator_index", validatorIndex, 0, Member.MAX_MEMBER_COUNT - 1L);
         MalformedException.checkRange("segment_bytes", segmentBytes, 1024, 1L << 30);
         MalformedException.checkRange("block_cache_bytes", blockCacheBytes, 0, Long.MAX_VALUE);
         MalformedException.checkRange("retention_bytes", retentionBytes, 1, Long.MAX_VALUE);

@@ -210,7 +210,10 @@ class LogStoreTest {
                 0);
         fixture.getStore()
                 .appendFetchedBlock(CertifiedBlock.verifyContent(
-                        new Checkpoint(header, template.checkpoint().signature()), template.batch(), entries));
+                        new Checkpoint(header, template.checkpoint().signature()),
+                        template.batch(),
+                        List.of(),
+                        entries));
 
         for (Runnable nextStage : List.<Runnable>of(() -> {}, fixture::syncStore, fixture::restartStore)) {
             nextStage.run();

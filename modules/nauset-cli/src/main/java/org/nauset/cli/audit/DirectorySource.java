@@ -41,7 +41,7 @@ final class DirectorySource implements ValidatorSource {
         this.cluster = cluster;
         this.directories = directories;
         reader = LogReader.open(
-                cluster.getGenesis(),
+                cluster.getClusterGenesis(),
                 directories.stream().<Disk>map(LocalDisk::new).toList());
     }
 

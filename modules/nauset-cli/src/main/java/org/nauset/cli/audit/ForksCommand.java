@@ -84,7 +84,7 @@ public final class ForksCommand {
         ProofLine line = JsonDocuments.parseDocument(json, ProofLine.class);
         ForkProof proof = ByteReader.decode(line.proof(), ForkProof::read);
         proof.verifyProof(cluster.getSigningContext(), cluster.getValidatorKeys());
-        ProofLine provenLine = ProofLine.fromProof(cluster.getGenesis(), proof);
+        ProofLine provenLine = ProofLine.fromProof(cluster.getClusterGenesis(), proof);
         if (!line.equals(provenLine)) {
             throw new MalformedException("the fields differ from the proof; expected validator=%s, name=%s and round=%s"
                     .formatted(provenLine.validator(), provenLine.name(), provenLine.round()));

@@ -24,9 +24,11 @@ final class BatchExecutor {
     private final Ledger ledger;
     private final UnitGraph graph;
     private final EnvelopeVerification verification;
+    private final RecordExecutor records;
     private final Deque<BlockDraft> drafts = new ArrayDeque<>();
 
     // The cursor in the first draft.
+    private boolean isStarted;
     private int unitIndex;
     private @Nullable UnitCursor cursor;
 
@@ -48,12 +50,14 @@ final class BatchExecutor {
             ProtocolParameters parameters,
             Ledger ledger,
             UnitGraph graph,
-            EnvelopeVerification verification) {
+            EnvelopeVerification verification,
+            RecordExecutor records) {
         this.ownIndex = ownIndex;
         this.parameters = parameters;
         this.ledger = ledger;
         this.graph = graph;
         this.verification = verification;
+        this.records = records;
     }
 
     void addDraft(BlockDraft draft) {
@@ -61,7 +65,13 @@ final class BatchExecutor {
         BatchLimit limit = new BatchLimit(parameters);
         for (BatchUnit batchUnit : draft.batch) {
             AdmittedUnit unit = getUnit(batchUnit);
-            if (limit.tryAddUnit(unit) && unit.getEnvelopeCount() > 0) {
+            if (!limit.tryAddUnit(unit)) {
+                continue;
+            }
+            if (unit.hasRecord()) {
+                records.addCandidate(unit, draft);
+            }
+            if (unit.getEnvelopeCount() > 0) {
                 draft.executedUnits.add(unit);
                 ledger.addPendingEnrolments(graph.loadEnvelopes(unit), draft.height);
             }
@@ -80,11 +90,19 @@ final class BatchExecutor {
         if (draft == null) {
             return null;
         }
+        if (!isStarted) {
+            isStarted = true;
+            draft.hasGeneratedEntries = draft.entries.addAll(ledger.revokeRemovedClients());
+        }
         for (; unitIndex < draft.executedUnits.size(); unitIndex++) {
             if (!executeUnit(draft.executedUnits.get(unitIndex), draft)) {
                 return null;
             }
         }
+        if (!records.executeRecords(draft)) {
+            return null;
+        }
+        isStarted = false;
         unitIndex = 0;
         ledger.removePendingEnrolments(draft.height);
         return drafts.poll();
@@ -93,6 +111,8 @@ final class BatchExecutor {
     void discardDrafts() {
         drafts.clear();
         ledger.removePendingEnrolments(Long.MAX_VALUE);
+        records.cancelChecks();
+        isStarted = false;
         unitIndex = 0;
         cursor = null;
     }

@@ -5,7 +5,8 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.CheckpointShare;
@@ -18,14 +19,19 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochProof;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Takes each height through the stages decided, executed, built and certified, in order. A certified block from a peer
- * can supply a built block's checkpoint, or take the place of all stages.
+ * can supply a built block's checkpoint, or take the place of all stages. No block follows the one that completes a change
+ * of the committee: the chain then has an {@link EpochEnd}.
  */
 public final class BlockChain {
     /** Deciding pauses while this many batches wait for verdicts, and unit creation pauses with it. */
@@ -47,6 +53,8 @@ public final class BlockChain {
         void handleCertifiedHeight(long height);
     }
 
+    private final Committee committee;
+    private final boolean isVoting;
     private final int snapshotInterval;
     private final long maxUncertifiedBytes;
     private final long maxUncertifiedEntryCount;
@@ -54,6 +62,7 @@ public final class BlockChain {
     private final UnitGraph graph;
     private final CorePorts ports;
     private final Listener listener;
+    private final RecordExecutor records;
     private final BatchExecutor executor;
     private final CheckpointExchange checkpoints;
     private final Deque<BlockDraft> hashingDrafts = new ArrayDeque<>();
@@ -64,6 +73,8 @@ public final class BlockChain {
     private Tip certifiedTip;
     private long certifiedMillis;
     private long durableSnapshotHeight;
+    private ChangeState certifiedChange = ChangeState.INITIAL;
+    private @Nullable EpochEnd end;
 
     private record Tip(long height, Digest headerDigest, long nextPosition) {
         Tip(BlockHeader header) {
@@ -78,7 +89,9 @@ public final class BlockChain {
             EnvelopeVerification verification,
             BitSet shareOffenders,
             Listener listener) {
-        ProtocolParameters parameters = context.cluster().getParameters();
+        committee = context.cluster().getCommittee();
+        isVoting = context.isVoting();
+        ProtocolParameters parameters = committee.parameters();
         snapshotInterval = parameters.snapshotInterval();
         long maxUncertifiedUnitCount = (long) MAX_UNCERTIFIED_ROUNDS * context.getValidatorCount();
         maxUncertifiedBytes = maxUncertifiedUnitCount * parameters.maxUnitBytes();
@@ -87,14 +100,10 @@ public final class BlockChain {
         this.graph = graph;
         this.listener = listener;
         ports = context.ports();
-        executor = new BatchExecutor(context.getOwnIndex(), parameters, state.getLedger(), graph, verification);
-        checkpoints = new CheckpointExchange(
-                context.cluster(),
-                context.settings(),
-                context.keys().checkpointShareKey(),
-                context.outbox(),
-                ports,
-                shareOffenders);
+        records = new RecordExecutor(context, state, graph);
+        executor =
+                new BatchExecutor(context.getOwnIndex(), parameters, state.getLedger(), graph, verification, records);
+        checkpoints = new CheckpointExchange(context, shareOffenders);
         certifiedTip = new Tip(0, context.cluster().getSigningContext().clusterId(), 0);
         builtTip = certifiedTip;
         certifiedMillis = ports.clock().getMonotonicMillis();
@@ -106,29 +115,31 @@ public final class BlockChain {
         if (snapshot != null) {
             durableSnapshotHeight = snapshot.getHeight();
             state.installSnapshot(snapshot.state());
-            setCertifiedTip(snapshot.checkpoint().header());
+            setCertifiedSnapshot(snapshot);
         }
         ports.store().replayBlocks(block -> {
-            applyToState(block).ifPresent(this::saveSnapshot);
-            setCertifiedTip(block.getHeader());
+            if (!state.isEpochComplete()) {
+                recordCertifiedState(block, applyToState(block));
+                setCertifiedTip(block.getHeader());
+            }
         });
     }
 
     /** A snapshot needs the history and the ledger at one height, so deciding also waits for its block to execute. */
     public boolean canAddBatch() {
         return executor.getDraftCount() < (getDecidedHeight() % snapshotInterval == 0 ? 1 : MAX_UNEXECUTED_BATCHES)
-                && !isAtMemoryLimit();
+                && !isAwaitingCheckpoints();
     }
 
-    /** True if deciding waits for checkpoints to release the entries of built blocks. */
-    public boolean isAtMemoryLimit() {
+    /** True if deciding waits for checkpoints to release the entries of built blocks, or to end the epoch. */
+    public boolean isAwaitingCheckpoints() {
         long sourceBytes = 0;
         long entryCount = 0;
         for (BlockDraft draft : uncertifiedDrafts) {
             sourceBytes += draft.sourceBytes;
             entryCount += draft.entries.size();
         }
-        return sourceBytes >= maxUncertifiedBytes || entryCount >= maxUncertifiedEntryCount;
+        return state.isEpochComplete() || sourceBytes >= maxUncertifiedBytes || entryCount >= maxUncertifiedEntryCount;
     }
 
     public boolean isBacklogged() {
@@ -147,7 +158,10 @@ public final class BlockChain {
         if (draft == null) {
             return false;
         }
-        if (draft.height % snapshotInterval == 0) {
+        if (state.isEpochComplete()) {
+            executor.discardDrafts();
+        }
+        if (draft.height % snapshotInterval == 0 || state.isEpochComplete()) {
             draft.snapshotState = state.encodeSnapshot();
         }
         draft.batch.forEach(unit -> listener.handleExecutedUnit(unit.reference()));
@@ -174,14 +188,17 @@ public final class BlockChain {
      *
      * @param isRecent whether peers may still wait for this validator's share; faulty ones can complete a checkpoint
      *     that no honest validator has
-     * @return false if that height is being built here, so the caller must offer it again
+     * @return false if that height is being built here or is beyond the epoch, so the caller must offer it again
      */
     public boolean offerFetchedBlock(CertifiedBlock block, boolean isRecent) {
+        if (certifiedChange.phase() == ChangeState.Phase.COMPLETE) {
+            return false;
+        }
         if (block.getHeight() > getDecidedHeight()) {
-            Optional<Snapshot> snapshot = applyToState(block);
+            Bytes snapshotState = applyToState(block);
             ports.store().appendFetchedBlock(block);
-            snapshot.ifPresent(this::saveSnapshot);
-            if (isRecent) {
+            recordCertifiedState(block, snapshotState);
+            if (isRecent && isVoting) {
                 checkpoints.sendShare(block.getHeader());
             }
             block.batch().forEach(unit -> listener.handleExecutedUnit(unit.reference()));
@@ -204,12 +221,17 @@ public final class BlockChain {
 
     /** Jumps to a verified snapshot at a height that {@link #canInstallSnapshot} accepts. */
     public void installSnapshot(Snapshot snapshot) {
+        int snapshotEpoch = ReplicatedState.SnapshotPrefix.decode(snapshot).epoch();
+        if (snapshotEpoch > committee.epoch()) {
+            end = Objects.requireNonNullElse(end, new EpochEnd(snapshotEpoch, snapshot, null));
+            return;
+        }
         CheckpointExchange.OpenBlock built = checkpoints.findBlock(snapshot.getHeight());
         if (built != null) {
             // The state is already there. Only the checkpoints below are missing, and retention may have removed them.
             ChainConflicts.checkOwnHeader(built.header, snapshot.checkpoint().header());
             saveSnapshot(snapshot);
-            setCertifiedTip(built.header);
+            setCertifiedSnapshot(snapshot);
             return;
         }
         executor.discardDrafts();
@@ -221,7 +243,7 @@ public final class BlockChain {
                     + " does not continue the own state: " + exception.getMessage());
         }
         saveSnapshot(snapshot);
-        setCertifiedTip(snapshot.checkpoint().header());
+        setCertifiedSnapshot(snapshot);
     }
 
     public void handleShare(int peer, CheckpointShare share) {
@@ -232,6 +254,19 @@ public final class BlockChain {
 
     public void repeatShares(int peer, long peerHeight, boolean isNewConnection) {
         checkpoints.repeatShares(peer, peerHeight, isNewConnection);
+    }
+
+    public @Nullable EpochEnd findEnd() {
+        return end;
+    }
+
+    public ChangeState getCertifiedChange() {
+        return certifiedChange;
+    }
+
+    /** True if a unit of creator had an invalid control record, which no honest validator includes. */
+    public boolean isRecordForger(int creator) {
+        return records.isForger(creator);
     }
 
     public long getDecidedHeight() {
@@ -268,10 +303,12 @@ public final class BlockChain {
 
     private void certifyBuiltBlock(CheckpointExchange.OpenBlock built, Checkpoint checkpoint) {
         CertifiedBlock block = built.draft.createBlock(checkpoint);
-        ports.store().appendBuiltBlock(block, built.draft.sources);
-        if (checkpoint.header().hasSnapshot()) {
-            saveSnapshot(new Snapshot(checkpoint, built.draft.snapshotState));
+        if (built.draft.hasGeneratedEntries) {
+            ports.store().appendFetchedBlock(block);
+        } else {
+            ports.store().appendBuiltBlock(block, built.draft.sources);
         }
+        recordCertifiedState(block, built.draft.snapshotState);
         publishBlock(block, built.draft.ownOutcomes);
     }
 
@@ -281,16 +318,37 @@ public final class BlockChain {
         setCertifiedTip(block.getHeader());
     }
 
-    /** Returns the snapshot that the block certifies, if any. */
-    private Optional<Snapshot> applyToState(CertifiedBlock block) {
+    /** Returns the snapshot state that the block certifies, which is empty at most heights. */
+    private Bytes applyToState(CertifiedBlock block) {
         ChainConflicts.checkPredecessor(certifiedTip.headerDigest(), block.getHeader());
         state.applyBlock(block);
-        if (block.getHeader().hasSnapshot()) {
-            Snapshot snapshot = new Snapshot(block.checkpoint(), state.encodeSnapshot());
-            snapshot.verifyState();
-            return Optional.of(snapshot);
+        if (!block.getHeader().hasSnapshot()) {
+            return Bytes.EMPTY;
         }
-        return Optional.empty();
+        Snapshot snapshot = new Snapshot(block.checkpoint(), state.encodeSnapshot());
+        snapshot.verifyState();
+        return snapshot.state();
+    }
+
+    /** The epoch's last snapshot is not saved here: no start could read it before the next epoch's proof is durable. */
+    private void recordCertifiedState(CertifiedBlock block, Bytes snapshotState) {
+        block.records().forEach(record -> certifiedChange = certifiedChange.applyRecord(record, committee));
+        Snapshot snapshot = new Snapshot(block.checkpoint(), snapshotState);
+        if (certifiedChange.phase() == ChangeState.Phase.COMPLETE) {
+            EpochProof proof = EpochProof.create(
+                    certifiedChange.getStart(),
+                    BatchUnit.computeBatchDigest(block.batch()),
+                    block.records(),
+                    block.checkpoint());
+            end = new EpochEnd(proof.getEpochNumber(), snapshot, proof);
+        } else if (block.getHeader().hasSnapshot()) {
+            saveSnapshot(snapshot);
+        }
+    }
+
+    private void setCertifiedSnapshot(Snapshot snapshot) {
+        certifiedChange = ReplicatedState.SnapshotPrefix.decode(snapshot).change();
+        setCertifiedTip(snapshot.checkpoint().header());
     }
 
     /** The block at the snapshot's height must be appended first, unless it is skipped. */

@@ -1,7 +1,9 @@
 package org.nauset.consensus.block;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -17,6 +20,7 @@ import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.UnitReference;
@@ -33,6 +37,10 @@ final class BlockDraft {
     /** The units of the batch that have envelopes and are within the {@link BatchLimit}. */
     final List<AdmittedUnit> executedUnits = new ArrayList<>();
 
+    /** The control records that have yet to be executed. */
+    final Deque<RecordExecutor.Candidate> recordCandidates = new ArrayDeque<>();
+
+    final List<ControlRecord> records = new ArrayList<>();
     final List<Entry> entries = new ArrayList<>();
     final List<ValidatorStore.EntrySource> sources = new ArrayList<>();
     /** For each own unit in the batch, one outcome per envelope. */
@@ -40,6 +48,9 @@ final class BlockDraft {
 
     /** The payload bytes of the units in sources, which the entries keep in memory. */
     long sourceBytes;
+    /** True if an entry is no copy of an instruction in sources, so that the block must be stored whole. */
+    boolean hasGeneratedEntries;
+
     /** The state after this block; empty at heights without a snapshot. */
     Bytes snapshotState = Bytes.EMPTY;
 
@@ -56,7 +67,7 @@ final class BlockDraft {
         return new Digests(
                 new MerkleTree(entries),
                 entries.stream().mapToLong(entry -> entry.payload().getLength()).sum(),
-                BatchUnit.computeBatchDigest(batch),
+                new Batch(batch, records).computeDigest(),
                 snapshotState.isEmpty() ? Digest.ZERO : Snapshot.computeStateDigest(snapshotState));
     }
 
@@ -79,6 +90,7 @@ final class BlockDraft {
         return new CertifiedBlock(
                 checkpoint,
                 batch,
+                List.copyOf(records),
                 Collections.unmodifiableList(entries),
                 Objects.requireNonNull(digests).tree());
     }

@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
+import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.CheckpointShare;
@@ -13,7 +14,6 @@ import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.threshold.ShareCombiner;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
-import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 
@@ -53,9 +53,9 @@ final class CheckpointExchange {
 
     private record EarlyShare(int signer, CheckpointShare share) {}
 
+    private final CoreContext context;
     private final ClusterContext cluster;
     private final CoreSettings settings;
-    private final SigningKey shareKey;
     private final PeerOutbox outbox;
     private final CorePorts ports;
     private final ShareCombiner combiner;
@@ -63,18 +63,12 @@ final class CheckpointExchange {
     /** Each peer's first share for a height not yet built here. */
     private final SlotTable<EarlyShare> earlyShares;
 
-    CheckpointExchange(
-            ClusterContext cluster,
-            CoreSettings settings,
-            SigningKey shareKey,
-            PeerOutbox outbox,
-            CorePorts ports,
-            BitSet shareOffenders) {
-        this.cluster = cluster;
-        this.settings = settings;
-        this.shareKey = shareKey;
-        this.outbox = outbox;
-        this.ports = ports;
+    CheckpointExchange(CoreContext context, BitSet shareOffenders) {
+        this.context = context;
+        cluster = context.cluster();
+        settings = context.settings();
+        outbox = context.outbox();
+        ports = context.ports();
         combiner = new ShareCombiner(
                 cluster.getCheckpointThresholdKey(), cluster.getSchemes(), ports.tasks(), shareOffenders);
         earlyShares = new SlotTable<>(cluster.getValidatorCount());
@@ -90,7 +84,8 @@ final class CheckpointExchange {
     /** Signs a header that was built here or is already certified, and broadcasts the share. */
     CheckpointShare sendShare(BlockHeader header) {
         Digest digest = header.computeDigest();
-        byte[] signature = shareKey.sign(Checkpoint.createMessage(cluster.getSigningContext(), digest));
+        byte[] signature =
+                context.keys().checkpointShareKey().sign(Checkpoint.createMessage(cluster.getSigningContext(), digest));
         CheckpointShare share = new CheckpointShare(header.height(), digest, Bytes.wrap(signature));
         outbox.broadcastWithin(settings.tuning().checkpointShareDelayMillis(), share);
         return share;

@@ -4,27 +4,67 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.genesis.ProtocolParameters;
 
-/** The state that every validator has after a block, and its snapshot encoding. */
+/**
+ * The state that every validator has after a block, and its snapshot encoding. Format 1 holds the ordering history and the
+ * ledger. From the first control record on, format 2 puts the epoch and its change before them. The snapshot of an epoch's
+ * last block belongs to the next epoch, and omits that epoch's empty history.
+ */
 public final class ReplicatedState {
-    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final int INITIAL_FORMAT_VERSION = 1;
+    private static final int EPOCH_FORMAT_VERSION = 2;
 
+    private final Epoch epoch;
     private final OrderingHistory history;
     private final Ledger ledger;
+    private ChangeState change = ChangeState.INITIAL;
+
+    /** The fields of a snapshot that can be read without its committee. */
+    public record SnapshotPrefix(int epoch, ChangeState change, boolean hasHistory) {
+        private static final SnapshotPrefix INITIAL = new SnapshotPrefix(0, ChangeState.INITIAL, true);
+
+        public static SnapshotPrefix decode(Snapshot snapshot) {
+            return read(new ByteReader(snapshot.state()));
+        }
+
+        private static SnapshotPrefix read(ByteReader reader) {
+            long version = MalformedException.checkRange(
+                    "snapshotFormatVersion", reader.readUnsignedShort(), INITIAL_FORMAT_VERSION, EPOCH_FORMAT_VERSION);
+            return version == INITIAL_FORMAT_VERSION
+                    ? INITIAL
+                    : new SnapshotPrefix(
+                            reader.readCount("epoch", Integer.MAX_VALUE),
+                            ChangeState.read(reader),
+                            reader.readBoolean());
+        }
+
+        private void write(ByteWriter writer) {
+            if (equals(INITIAL)) {
+                writer.writeUnsignedShort(INITIAL_FORMAT_VERSION);
+            } else {
+                change.write(writer.writeUnsignedShort(EPOCH_FORMAT_VERSION).writeInt(epoch));
+                writer.writeBoolean(hasHistory);
+            }
+        }
+    }
 
     public ReplicatedState(ClusterContext cluster) {
-        ProtocolParameters parameters = cluster.getParameters();
-        history = new OrderingHistory(
-                cluster.getValidatorCount(),
-                parameters.gcDepth(),
-                parameters.priorityTierSize(),
-                cluster.getGenesis().timestampMillis());
-        ledger = new Ledger(cluster);
+        this(cluster.getEpoch(), new Ledger(cluster));
+    }
+
+    /** @param ledger outlasts the epoch */
+    public ReplicatedState(Epoch epoch, Ledger ledger) {
+        this.epoch = epoch;
+        this.ledger = ledger;
+        history = new OrderingHistory(epoch);
     }
 
     public OrderingHistory getHistory() {
@@ -35,24 +75,50 @@ public final class ReplicatedState {
         return ledger;
     }
 
-    /** Both parts must be at the same height. */
-    Bytes encodeSnapshot() {
-        ByteWriter writer = new ByteWriter(1 << 16).writeUnsignedShort(SNAPSHOT_FORMAT_VERSION);
-        history.writeSnapshot(writer);
-        ledger.writeSnapshot(writer);
-        return writer.toBytes();
+    /** The state after the executed records. */
+    public ChangeState getChange() {
+        return change;
     }
 
     public void installSnapshot(Bytes state) {
         ByteReader reader = new ByteReader(state);
-        MalformedException.checkRange(
-                "snapshotFormatVersion", reader.readUnsignedShort(), SNAPSHOT_FORMAT_VERSION, SNAPSHOT_FORMAT_VERSION);
-        history.readSnapshot(reader);
+        SnapshotPrefix prefix = SnapshotPrefix.read(reader);
+        MalformedException.checkRange("epoch", prefix.epoch(), epoch.getNumber(), epoch.getNumber());
+        if (prefix.change().phase() == ChangeState.Phase.COMPLETE || (prefix.epoch() == 0 && !prefix.hasHistory())) {
+            throw new MalformedException("no block leads to snapshotPrefix=" + prefix);
+        }
+        change = prefix.change();
+        if (prefix.hasHistory()) {
+            history.readSnapshot(reader);
+        }
         ledger.readSnapshot(reader);
+    }
+
+    /** True once the record that ends the epoch has been executed. */
+    boolean isEpochComplete() {
+        return change.phase() == ChangeState.Phase.COMPLETE;
+    }
+
+    /** All parts must be at the same height, except for the history of a complete epoch. */
+    Bytes encodeSnapshot() {
+        ByteWriter writer = new ByteWriter(1 << 16);
+        if (isEpochComplete()) {
+            new SnapshotPrefix(epoch.getNumber() + 1, ChangeState.INITIAL, false).write(writer);
+        } else {
+            new SnapshotPrefix(epoch.getNumber(), change, true).write(writer);
+            history.writeSnapshot(writer);
+        }
+        ledger.writeSnapshot(writer);
+        return writer.toBytes();
+    }
+
+    void applyRecord(ControlRecord record) {
+        change = change.applyRecord(record, epoch.committee());
     }
 
     void applyBlock(CertifiedBlock block) {
         history.appendBatch(block.batch());
         block.entries().forEach(ledger::applyEntry);
+        block.records().forEach(this::applyRecord);
     }
 }

@@ -1,14 +1,34 @@
 package org.nauset.consensus.context;
 
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 
-/** The fixed inputs of one validator's core. */
+/**
+ * The fixed inputs of one validator's core.
+ *
+ * @param votingKeys null if the core only follows blocks
+ */
 public record CoreContext(
-        ClusterContext cluster, CoreSettings settings, ValidatorKeys keys, CorePorts ports, PeerOutbox outbox) {
+        ClusterContext cluster,
+        CoreSettings settings,
+        @Nullable ValidatorKeys votingKeys,
+        CorePorts ports,
+        PeerOutbox outbox) {
+    public boolean isVoting() {
+        return votingKeys != null;
+    }
+
+    /** Only for a core that votes. */
+    public ValidatorKeys keys() {
+        return Objects.requireNonNull(votingKeys);
+    }
+
+    /** The committee index, or -1 for a follower outside the committee. */
     public int getOwnIndex() {
         return settings.validatorIndex();
     }

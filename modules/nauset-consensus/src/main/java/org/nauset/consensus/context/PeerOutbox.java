@@ -44,10 +44,14 @@ public final class PeerOutbox {
         if (clock.getMonotonicMillis() < deadlineMillis) {
             return false;
         }
+        flushMessages();
+        return true;
+    }
+
+    public void flushMessages() {
         deferredMessages.forEach(network::broadcast);
         deferredMessages.clear();
         deadlineMillis = Long.MAX_VALUE;
-        return true;
     }
 
     public long getDeadlineMillis() {

@@ -3,7 +3,7 @@ package org.nauset.consensus.creation;
 import java.util.Arrays;
 import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.CoreSettings;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 
 /**
  * Estimates the cluster's load from admitted units, and derives the delays of {@link CoreSettings#highLoad}. It omits the f
@@ -16,7 +16,7 @@ public final class LoadEstimator {
     /** At the round interval, at most f creators fill more than this fraction of max_unit_bytes. */
     private static final double MAX_FILL_FRACTION = 0.6;
 
-    private final Genesis genesis;
+    private final Committee committee;
     private final CoreSettings settings;
     /** Per second, by creator. */
     private final double[] instructionRates;
@@ -29,11 +29,11 @@ public final class LoadEstimator {
     /** The time in which the (f + 1)-th busiest creator reaches MAX_FILL_FRACTION. */
     private double fillMillis;
 
-    public LoadEstimator(Genesis genesis, CoreSettings settings, long nowMillis) {
-        this.genesis = genesis;
+    public LoadEstimator(Committee committee, CoreSettings settings, long nowMillis) {
+        this.committee = committee;
         this.settings = settings;
-        instructionRates = new double[genesis.getValidatorCount()];
-        byteRates = new double[genesis.getValidatorCount()];
+        instructionRates = new double[committee.getValidatorCount()];
+        byteRates = new double[committee.getValidatorCount()];
         updateMillis = nowMillis;
     }
 
@@ -47,12 +47,12 @@ public final class LoadEstimator {
     ClusterLoad updateEstimate(long nowMillis) {
         double decayFactor = StrictMath.exp((updateMillis - nowMillis) / 1000.0 / TIME_CONSTANT_SECONDS);
         updateMillis = nowMillis;
-        int quorumSize = genesis.getQuorumSize();
+        int quorumSize = committee.getQuorumSize();
         double rate = Arrays.stream(decayAndSortRates(instructionRates, decayFactor), 0, quorumSize)
                 .sum();
         delayFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
-        fillMillis = 1000 * MAX_FILL_FRACTION * genesis.parameters().maxUnitBytes() / byteRate;
+        fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
         ClusterLoad load = new ClusterLoad(
                 newEnvelopeCount, Math.round(delayFraction * settings.highLoad().mergeDelayMillis()));
         newEnvelopeCount = 0;

@@ -36,7 +36,7 @@ public final class ParentSelector {
 
     public ParentSelector(CoreContext context, UnitGraph graph, IntPredicate isFaulty) {
 
-        quorumSize = context.cluster().getGenesis().getQuorumSize();
+        quorumSize = context.cluster().getCommittee().getQuorumSize();
         this.context = context;
         this.graph = graph;
         this.isFaulty = isFaulty;
@@ -58,9 +58,9 @@ public final class ParentSelector {
 
     /** Returns units of parentRound in ascending order of creator, or an empty list to wait. */
     List<UnitReference> selectStrongParents(long parentRound) {
-        if (parentRound == 0) {
+        if (parentRound == graph.getStartRound()) {
             return IntStream.range(0, linkedRounds.length)
-                    .mapToObj(creator -> new UnitReference(creator, 0, Digest.ZERO))
+                    .mapToObj(creator -> new UnitReference(creator, parentRound, Digest.ZERO))
                     .toList();
         }
         List<SignedHeader> admitted = listUnits(parentRound, _ -> true);

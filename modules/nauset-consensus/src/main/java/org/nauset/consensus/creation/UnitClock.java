@@ -30,7 +30,7 @@ final class UnitClock {
     UnitClock(CoreContext context, UnitGraph graph) {
         this.context = context;
         this.graph = graph;
-        genesisMillis = context.cluster().getGenesis().timestampMillis();
+        genesisMillis = context.cluster().getEpoch().startTimestampMillis();
         ancestorMillis = new long[context.getValidatorCount()];
         Arrays.fill(ancestorMillis, genesisMillis);
     }

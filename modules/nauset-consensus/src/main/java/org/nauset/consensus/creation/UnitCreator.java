@@ -3,6 +3,8 @@ package org.nauset.consensus.creation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
@@ -12,6 +14,7 @@ import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
@@ -48,6 +51,7 @@ public final class UnitCreator {
     private final ParentSelector parentSelector;
     private final SigningState signing;
     private final OwnEnvelopes ownEnvelopes;
+    private final Supplier<@Nullable ControlRecord> records;
     private final UnitClock unitClock;
     private final LoadEstimator load;
     private final Listener listener;
@@ -62,6 +66,7 @@ public final class UnitCreator {
             ParentSelector parentSelector,
             SigningState signing,
             OwnEnvelopes ownEnvelopes,
+            Supplier<@Nullable ControlRecord> records,
             LoadEstimator load,
             Listener listener) {
         this.context = context;
@@ -70,6 +75,7 @@ public final class UnitCreator {
         this.parentSelector = parentSelector;
         this.signing = signing;
         this.ownEnvelopes = ownEnvelopes;
+        this.records = records;
         this.load = load;
         this.listener = listener;
         unitClock = new UnitClock(context, graph);
@@ -80,7 +86,8 @@ public final class UnitCreator {
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
     public long createUnitIfDue(long uncertifiedCount, BooleanSupplier signingPermission) {
         long quorumRound = graph.getQuorumRound();
-        boolean isBehindCheckpoint = graph.getCertifiedHeight() > 0 && quorumRound <= graph.getCertifiedHeight();
+        boolean isBehindCheckpoint =
+                graph.getCertifiedHeight() > graph.getStartRound() && quorumRound <= graph.getCertifiedHeight();
         if (isSyncing || quorumRound < signing.getLastRound() || isBehindCheckpoint) {
             return Long.MAX_VALUE;
         }
@@ -137,7 +144,7 @@ public final class UnitCreator {
         createdMillis = context.getNowMillis();
         context.ports().envelopes().updateLoad(load.updateEstimate(createdMillis));
         context.outbox().setMinDelay(load.getFlushDelayMillis());
-        SigningContext signingContext = context.cluster().getSigningContext();
+        SigningContext signingContext = context.cluster().getEpochSigningContext();
         BitSet strongParentCreators = new BitSet();
         strongParents.forEach(parent -> strongParentCreators.set(parent.creator()));
         List<Digest> strongParentDigests =
@@ -147,14 +154,20 @@ public final class UnitCreator {
         long timestampMillis = unitClock.clampTimestamp(clockMillis);
         unitClock.addParents(strongParents);
         unitClock.addParents(weakParents);
-        List<Envelope> envelopes =
-                ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, unitClock.decideHolding(clockMillis));
+        // A record takes a unit by itself, so that it always fits.
+        ControlRecord record = records.get();
+        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(
+                round, strongParents, weakParents, unitClock.decideHolding(clockMillis) || record != null);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
         }
         Bytes payload =
                 timestampMillis < clockMillis ? content.encodePayloadWithClock(clockMillis) : content.encodePayload();
+        if (record != null) {
+            payload = UnitPayload.encodeRecord(
+                    record, clockMillis, context.cluster().getParameters());
+        }
         UnitHeader header = new UnitHeader(
                 context.getOwnIndex(),
                 round,
@@ -165,7 +178,7 @@ public final class UnitCreator {
                 UnitPayload.computeDigest(payload),
                 Bytes.wrap(
                         context.keys().beaconShareKey().sign(UnitHeader.createBeaconMessage(signingContext, round))));
-        header.checkStructure(context.cluster().getGenesis());
+        header.checkStructure(context.cluster().getCommittee());
         Unit unit = new Unit(SignedHeader.sign(signingContext, context.keys().validatorKey(), header), payload);
         ownEnvelopes.addUnit(unit.getReference(), envelopes, content.getEnvelopeIndexes());
 

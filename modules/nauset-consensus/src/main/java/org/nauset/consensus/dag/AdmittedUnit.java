@@ -18,6 +18,7 @@ public final class AdmittedUnit {
     private final int payloadBytes;
     private final int envelopeCount;
     private final int instructionCount;
+    private final boolean hasRecord;
     private boolean isCertified;
 
     AdmittedUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location, Arrival arrival) {
@@ -27,6 +28,7 @@ public final class AdmittedUnit {
         this.arrival = arrival;
         clockMillis = UnitPayload.readClockMillis(unit.unit());
         payloadBytes = unit.unit().payload().getLength();
+        hasRecord = UnitPayload.findRecordFrame(unit.unit().payload()) != null;
         envelopeCount = unit.envelopes().size();
         instructionCount = unit.envelopes().stream()
                 .mapToInt(envelope -> envelope.getPayloads().size())
@@ -73,6 +75,10 @@ public final class AdmittedUnit {
 
     public int getInstructionCount() {
         return instructionCount;
+    }
+
+    public boolean hasRecord() {
+        return hasRecord;
     }
 
     /** True if the unit is known to be in a certified block. Being ordered here does not imply it. */

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /** The pending units, bounded in bytes per source peer so that one peer cannot evict another's. */
@@ -24,11 +24,11 @@ public final class PendingUnits {
     private long firstNeededRound;
     private long highestEvictedRound;
 
-    public PendingUnits(Genesis genesis, long totalBytes) {
-        int validatorCount = genesis.getValidatorCount();
-        maxBytesPerPeer =
-                Math.max(totalBytes / validatorCount, 4L * genesis.parameters().maxUnitBytes());
-        faultBound = genesis.getFaultBound();
+    public PendingUnits(Committee committee, long totalBytes) {
+        int validatorCount = committee.getValidatorCount();
+        maxBytesPerPeer = Math.max(
+                totalBytes / validatorCount, 4L * committee.parameters().maxUnitBytes());
+        faultBound = committee.getFaultBound();
         units = new SlotTable<>(validatorCount);
         waiters = new SlotTable<>(validatorCount);
         unitsByPeer = Stream.<NavigableMap<UnitReference, PendingUnit>>generate(TreeMap::new)

@@ -14,7 +14,7 @@ import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
@@ -27,7 +27,7 @@ public final class UnitGraph {
     /** A peer that lacks units of certified blocks this far below the certified height gets the blocks instead. */
     private static final int SERVED_BLOCK_COUNT = 32;
 
-    private final Genesis genesis;
+    private final Committee committee;
     private final OrderingHistory history;
     private final ValidatorStore store;
     private final long maxCachedBytes;
@@ -41,14 +41,17 @@ public final class UnitGraph {
     private long quorumRound;
     private long highestRound;
 
-    public UnitGraph(Genesis genesis, OrderingHistory history, ValidatorStore store, long maxCachedBytes) {
-        this.genesis = genesis;
+    public UnitGraph(Committee committee, OrderingHistory history, ValidatorStore store, long maxCachedBytes) {
+        this.committee = committee;
         this.history = history;
         this.store = store;
         this.maxCachedBytes = maxCachedBytes;
-        units = new SlotTable<>(genesis.getValidatorCount());
-        newestRounds = new long[genesis.getValidatorCount()];
-        quorumCompletionCounts = Collections.nCopies(genesis.getValidatorCount(), 0L);
+        certifiedHeight = history.getStartHeight();
+        quorumRound = certifiedHeight;
+        highestRound = certifiedHeight;
+        units = new SlotTable<>(committee.getValidatorCount());
+        newestRounds = new long[committee.getValidatorCount()];
+        quorumCompletionCounts = Collections.nCopies(committee.getValidatorCount(), 0L);
     }
 
     AdmittedUnit addUnit(VerifiedUnit verifiedUnit, List<Digest> strongParentDigests, long location, Arrival arrival) {
@@ -57,7 +60,7 @@ public final class UnitGraph {
         units.addValue(reference.round(), reference.creator(), unit);
         newestRounds[reference.creator()] = Math.max(newestRounds[reference.creator()], reference.round());
         highestRound = Math.max(highestRound, reference.round());
-        if (reference.round() > quorumRound && units.getCreatorCount(reference.round()) >= genesis.getQuorumSize()) {
+        if (reference.round() > quorumRound && units.getCreatorCount(reference.round()) >= committee.getQuorumSize()) {
             quorumRound = reference.round();
             List<Long> counts = new ArrayList<>(quorumCompletionCounts);
             counts.set(reference.creator(), counts.get(reference.creator()) + 1);
@@ -68,7 +71,7 @@ public final class UnitGraph {
             unit.markCertified();
         } else {
             cacheUnit(unit, verifiedUnit);
-            if (unit.getEnvelopeCount() > 0) {
+            if (unit.getEnvelopeCount() > 0 || unit.hasRecord()) {
                 unorderedUnitsWithPayload.add(unit);
             }
         }
@@ -120,7 +123,7 @@ public final class UnitGraph {
         VerifiedUnit cached = cachedUnits.get(unit);
         return cached != null
                 ? cached.envelopes()
-                : UnitPayload.parseEnvelopes(loadUnit(unit).payload(), genesis.parameters());
+                : UnitPayload.parseEnvelopes(loadUnit(unit).payload(), committee.parameters());
     }
 
     /** The unit is in a block, so only a slow peer's fetch will need its payload again. */
@@ -143,14 +146,19 @@ public final class UnitGraph {
 
     /** The highest round that is accepted. Honest validators pause well below it when checkpoints stall. */
     public long getCeiling() {
-        return certifiedHeight + genesis.parameters().gcDepth() + MAX_UNDECIDED_ROUNDS;
+        return certifiedHeight + committee.parameters().gcDepth() + MAX_UNDECIDED_ROUNDS;
+    }
+
+    /** The round of the epoch's implicit units. */
+    public long getStartRound() {
+        return history.getStartHeight();
     }
 
     public long getCertifiedHeight() {
         return certifiedHeight;
     }
 
-    /** The highest round with a quorum of admitted creators; the implicit round 0 has one. */
+    /** The highest round with a quorum of admitted creators; the start round has one. */
     public long getQuorumRound() {
         return quorumRound;
     }

@@ -80,7 +80,7 @@ final class QueueingDelay {
         long[] samples = new long[delaysMillis.length];
         Arrays.setAll(samples, this::getSampleMillis);
         Arrays.sort(samples);
-        int faultBound = context.cluster().getGenesis().getFaultBound();
+        int faultBound = context.cluster().getCommittee().getFaultBound();
         measuredMillis = samples[samples.length - 1 - faultBound];
     }
 

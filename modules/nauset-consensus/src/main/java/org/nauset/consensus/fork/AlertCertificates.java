@@ -124,7 +124,7 @@ public final class AlertCertificates {
     private Optional<Digest> verifyCertificate(AlertCertificate certificate) {
         ClusterContext cluster = context.cluster();
         Digest alertDigest = certificate.alert().computeDigest();
-        byte[] message = Alert.createSignedMessage(cluster.getSigningContext(), alertDigest);
+        byte[] message = Alert.createSignedMessage(cluster.getEpochSigningContext(), alertDigest);
         return cluster.getCheckpointKey()
                         .verify(message, certificate.signature().toByteArray())
                 ? Optional.of(alertDigest)

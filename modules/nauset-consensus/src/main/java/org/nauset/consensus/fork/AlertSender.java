@@ -194,7 +194,7 @@ public final class AlertSender {
     }
 
     private void collectShares(Alert alert, Digest digest, BitSet forkers) {
-        byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
+        byte[] message = Alert.createSignedMessage(context.cluster().getEpochSigningContext(), digest);
         ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
             AlertCertificate certificate = new AlertCertificate(alert, signature);
             certificates.storeCertificate(digest, certificate);

@@ -114,7 +114,7 @@ public final class AlertSigner {
     }
 
     private void sendShare(int sender, Digest digest) {
-        byte[] message = Alert.createSignedMessage(context.cluster().getSigningContext(), digest);
+        byte[] message = Alert.createSignedMessage(context.cluster().getEpochSigningContext(), digest);
         context.ports()
                 .tasks()
                 .runTask(

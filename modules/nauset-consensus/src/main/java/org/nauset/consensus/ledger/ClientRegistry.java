@@ -2,12 +2,14 @@ package org.nauset.consensus.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
@@ -15,12 +17,13 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
+import org.nauset.protocol.genesis.Committee;
 
 /** Every gateway and reader ever registered. The consensus thread writes it; the public methods are thread-safe. */
 public final class ClientRegistry {
     private record PendingEnrolment(ClientRecord gateway, long height) {}
 
-    private final ClusterContext cluster;
+    private volatile ClusterContext cluster;
     private final Map<Digest, ClientRecord> recordsById = new ConcurrentHashMap<>();
     /** In order of registration, which is the same on every validator. */
     private final List<ClientRecord> records = new ArrayList<>();
@@ -28,22 +31,24 @@ public final class ClientRegistry {
     /** The gateways that decided batches may enrol. An ID commits to its key, so a verdict needs no valid enrolment. */
     private final Map<Digest, PendingEnrolment> pendingEnrolments = new ConcurrentHashMap<>();
 
-    private final int[] gatewayCounts;
-    private final int[] readerCounts;
+    // The arrays are by member index.
+    private int[] gatewayCounts = {};
+    private int[] readerCounts = {};
 
     /** The sum of the sequence gaps of each member's gateways. */
-    private final int[] gapCounts;
+    private int[] gapCounts = {};
 
-    private final int maxGapsPerMember;
+    private final BitSet removedMembers = new BitSet();
+
+    /** No element of records before this index belongs to a removed member and is not revoked. */
+    private int revocationCursor;
+
+    private int maxGapsPerMember;
     private volatile long certifiedEndPosition;
 
     ClientRegistry(ClusterContext cluster, int maxGapsPerMember) {
-        this.maxGapsPerMember = maxGapsPerMember;
-        gapCounts = new int[cluster.getValidatorCount()];
-        this.cluster = cluster;
-        gatewayCounts = new int[cluster.getValidatorCount()];
-        readerCounts = new int[cluster.getValidatorCount()];
-        cluster.getGenesis().initialClients().forEach(this::registerClient);
+        enterEpoch(cluster, maxGapsPerMember);
+        cluster.getClusterGenesis().initialClients().forEach(this::registerClient);
     }
 
     public @Nullable ClientRecord findClient(Digest id) {
@@ -61,9 +66,9 @@ public final class ClientRegistry {
         boolean isValid;
         if (envelope.getKind().isRegistration()) {
             ClientIdentity identity = envelope.decodeIdentity();
-            isValid = identity.memberIndex() < cluster.getValidatorCount()
-                    && envelope.verifySignature(
-                            cluster.getSigningContext(), cluster.getMemberKeys().get(identity.memberIndex()))
+            VerifyingKey memberKey = cluster.findMemberKey(identity.memberIndex());
+            isValid = memberKey != null
+                    && envelope.verifySignature(cluster.getSigningContext(), memberKey)
                     && cluster.getSchemes()
                             .isAdmissibleEd25519Key(identity.publicKey().toByteArray());
         } else {
@@ -76,6 +81,35 @@ public final class ClientRegistry {
             isValid = envelope.verifySignature(cluster.getSigningContext(), gateway.getVerifyingKey());
         }
         return isValid ? Verdict.VALID : Verdict.INVALID;
+    }
+
+    void enterEpoch(ClusterContext epochCluster, int epochGapsPerMember) {
+        cluster = epochCluster;
+        maxGapsPerMember = epochGapsPerMember;
+        Committee committee = epochCluster.getCommittee();
+        gatewayCounts = Arrays.copyOf(gatewayCounts, committee.nextMemberIndex());
+        readerCounts = Arrays.copyOf(readerCounts, committee.nextMemberIndex());
+        gapCounts = Arrays.copyOf(gapCounts, committee.nextMemberIndex());
+        removedMembers.set(0, committee.nextMemberIndex());
+        committee.members().forEach(member -> removedMembers.clear(member.memberIndex()));
+        revocationCursor = 0;
+        pendingEnrolments.clear();
+    }
+
+    boolean hasRemovedMember(ClientRecord client) {
+        return removedMembers.get(client.getIdentity().memberIndex());
+    }
+
+    /** The earliest registered client that belongs to a removed member and is not revoked. */
+    @Nullable
+    ClientRecord findClientToRevoke() {
+        for (; revocationCursor < records.size(); revocationCursor++) {
+            ClientRecord client = records.get(revocationCursor);
+            if (hasRemovedMember(client) && !client.isRevoked()) {
+                return client;
+            }
+        }
+        return null;
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package org.nauset.consensus.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -7,6 +8,7 @@ import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -25,8 +27,11 @@ public final class Ledger {
      */
     private static final int MAX_GAP_COUNT = 1 << 20;
 
+    /** A protocol rule. */
+    private static final int MAX_REVOCATIONS_PER_BLOCK = 4096;
+
     private final ClientRegistry registry;
-    private final int sequenceWindow;
+    private int sequenceWindow;
     private long nextPosition;
 
     public Ledger(ClusterContext cluster) {
@@ -36,6 +41,23 @@ public final class Ledger {
     Ledger(ClusterContext cluster, int maxGapsPerMember) {
         registry = new ClientRegistry(cluster, maxGapsPerMember);
         sequenceWindow = cluster.getParameters().sequenceWindow();
+    }
+
+    /** Applies the members and limits of a later epoch. A snapshot of that epoch must be read next. */
+    public void enterEpoch(ClusterContext cluster) {
+        registry.enterEpoch(cluster, MAX_GAP_COUNT / cluster.getValidatorCount());
+        sequenceWindow = cluster.getParameters().sequenceWindow();
+    }
+
+    /** Returns the first entries of the next block, which revoke clients of removed members. */
+    public List<Entry> revokeRemovedClients() {
+        List<Entry> entries = new ArrayList<>();
+        ClientRecord client;
+        while (entries.size() < MAX_REVOCATIONS_PER_BLOCK && (client = registry.findClientToRevoke()) != null) {
+            entries.add(appendEntry(
+                    client, EntryKind.REVOCATION, 0, client.getIdentity().encode()));
+        }
+        return entries;
     }
 
     public ClientRegistry getRegistry() {
@@ -72,7 +94,7 @@ public final class Ledger {
             if (gateway == null) {
                 return EnvelopeOutcome.NOT_ENROLLED;
             }
-            if (gateway.isRevoked()) {
+            if (gateway.isRevoked() || registry.hasRemovedMember(gateway)) {
                 return EnvelopeOutcome.REVOKED;
             }
         }
@@ -154,15 +176,25 @@ public final class Ledger {
     }
 
     private void appendEntry(Envelope envelope, int payloadIndex, ClientRecord client, EntrySink sink) {
+        sink.addEntry(
+                payloadIndex,
+                appendEntry(
+                        client,
+                        envelope.getKind(),
+                        envelope.getFirstSequence() + payloadIndex,
+                        envelope.getPayloads().get(payloadIndex)));
+    }
+
+    private Entry appendEntry(ClientRecord client, EntryKind kind, long sequence, Bytes payload) {
         Entry entry = new Entry(
                 nextPosition++,
-                envelope.getKind(),
+                kind,
                 client.getIdentity().memberIndex(),
                 client.getId(),
                 client.getNextOrdinal(),
-                envelope.getFirstSequence() + payloadIndex,
-                envelope.getPayloads().get(payloadIndex));
+                sequence,
+                payload);
         registry.applyEntry(client, entry);
-        sink.addEntry(payloadIndex, entry);
+        return entry;
     }
 }

@@ -1,6 +1,6 @@
 package org.nauset.consensus.ledger;
 
-/** The result of checking an envelope's signature. VALID and INVALID are the same on every validator at any time. */
+/** The result of checking an envelope's signature. VALID and INVALID are the same on every validator throughout an epoch. */
 public enum Verdict {
     VALID,
     INVALID,

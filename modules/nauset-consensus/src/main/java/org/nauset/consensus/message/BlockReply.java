@@ -2,9 +2,11 @@ package org.nauset.consensus.message;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 
@@ -17,11 +19,21 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
 
     private static final int MAX_BATCH_UNIT_BYTES = 96;
 
-    /** @param batch empty unless firstEntryIndex is 0 */
-    public record Part(Checkpoint checkpoint, List<BatchUnit> batch, int firstEntryIndex, List<Entry> entries) {
+    /** @param batch empty unless firstEntryIndex is 0; likewise records */
+    public record Part(
+            Checkpoint checkpoint,
+            List<BatchUnit> batch,
+            List<ControlRecord> records,
+            int firstEntryIndex,
+            List<Entry> entries) {
+        /** A part without control records. */
+        public Part(Checkpoint checkpoint, List<BatchUnit> batch, int firstEntryIndex, List<Entry> entries) {
+            this(checkpoint, batch, List.of(), firstEntryIndex, entries);
+        }
+
         static Part read(ByteReader reader) {
             Checkpoint checkpoint = Checkpoint.read(reader);
-            List<BatchUnit> batch = BatchUnit.readBatch(reader);
+            Batch batch = Batch.read(reader);
             int firstEntryIndex =
                     reader.readCount("firstEntryIndex", checkpoint.header().entryCount());
             int entryCount = reader.readCount("entryCount", checkpoint.header().entryCount() - firstEntryIndex);
@@ -29,12 +41,12 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
             for (int index = firstEntryIndex; index < firstEntryIndex + entryCount; index++) {
                 entries.add(Entry.read(reader, checkpoint.header().firstPosition() + index));
             }
-            return new Part(checkpoint, batch, firstEntryIndex, entries);
+            return new Part(checkpoint, batch.units(), batch.records(), firstEntryIndex, entries);
         }
 
         void write(ByteWriter writer) {
             checkpoint.write(writer);
-            BatchUnit.writeBatch(batch, writer);
+            new Batch(batch, records).write(writer);
             writer.writeInt(firstEntryIndex).writeList(entries, Entry::write);
         }
     }

@@ -25,10 +25,15 @@ public final class MessageVerifier {
 
     /** @throws MalformedException with the reason, if no honest validator would send frame */
     public VerifiedMessage verifyFrame(Bytes frame) {
-        PeerMessage message = PeerMessage.decode(frame);
+        EpochFrame content = EpochFrame.decode(frame);
+        PeerMessage message = PeerMessage.decode(content.message());
+        if (content.epoch() != cluster.getEpoch().getNumber()
+                && !message.getType().isValidInAnyEpoch()) {
+            return new VerifiedMessage(message, null, content.epoch(), frame);
+        }
         switch (message) {
             case UnitMessage unitMessage -> {
-                return new VerifiedMessage(message, verifyUnit(unitMessage));
+                return new VerifiedMessage(message, verifyUnit(unitMessage), content.epoch(), null);
             }
             case FetchRequest request -> {
                 checkIndex(request.anchor().creator());
@@ -42,12 +47,12 @@ public final class MessageVerifier {
                         .filter(Objects::nonNull)
                         .forEach(this::verifyHeader);
             case ForkProofMessage(ForkProof proof) ->
-                proof.verifyProof(cluster.getSigningContext(), cluster.getValidatorKeys());
+                proof.verifyProof(cluster.getEpochSigningContext(), cluster.getValidatorKeys());
             case Alert alert -> checkAlert(alert);
             case AlertCertificate certificate -> checkAlert(certificate.alert());
             default -> {}
         }
-        return new VerifiedMessage(message, null);
+        return new VerifiedMessage(message, null, content.epoch(), null);
     }
 
     private VerifiedUnit verifyUnit(UnitMessage message) {
@@ -66,9 +71,9 @@ public final class MessageVerifier {
 
     private void verifyHeader(SignedHeader signedHeader) {
         UnitHeader header = signedHeader.getHeader();
-        header.checkStructure(cluster.getGenesis());
+        header.checkStructure(cluster.getCommittee());
         if (!signedHeader.verifySignature(
-                cluster.getSigningContext(), cluster.getValidatorKeys().get(header.creator()))) {
+                cluster.getEpochSigningContext(), cluster.getValidatorKeys().get(header.creator()))) {
             throw new MalformedException("signature of unit=" + signedHeader.getReference() + " is invalid");
         }
     }

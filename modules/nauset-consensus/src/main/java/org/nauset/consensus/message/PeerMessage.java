@@ -9,6 +9,8 @@ import org.nauset.protocol.encoding.MalformedException;
 /** One frame between validators: a type byte, then the body. Decoding checks no signature. */
 public sealed interface PeerMessage
         permits UnitMessage,
+                EpochProofRequest,
+                EpochProofReply,
                 FetchRequest,
                 FetchReply,
                 CheckpointShare,
@@ -56,7 +58,9 @@ public sealed interface PeerMessage
         PING(Ping::read, false, PeerVersion.V2),
         PONG(Pong::read, false, PeerVersion.V2),
         RELAY_SUBSCRIPTION(RelaySubscription::read, false, PeerVersion.V2),
-        STORED_HEIGHTS(StoredHeights::read, false, PeerVersion.V2);
+        STORED_HEIGHTS(StoredHeights::read, false, PeerVersion.V2),
+        EPOCH_PROOF_REQUEST(EpochProofRequest::read, false, PeerVersion.V2),
+        EPOCH_PROOF_REPLY(EpochProofReply::read, false, PeerVersion.V2);
 
         private static final Type[] BY_CODE = values();
 
@@ -76,6 +80,15 @@ public sealed interface PeerMessage
 
         public PeerVersion getFirstVersion() {
             return firstVersion;
+        }
+
+        /** One honest validator may be the only holder of an epoch's last block, so synchronization crosses epochs. */
+        public boolean isValidInAnyEpoch() {
+            return isBulk
+                    || this == STATUS
+                    || this == STORED_HEIGHTS
+                    || this == EPOCH_PROOF_REQUEST
+                    || this == EPOCH_PROOF_REPLY;
         }
 
         /** True if the message travels on the bulk lane, a separate connection that cannot delay units. */

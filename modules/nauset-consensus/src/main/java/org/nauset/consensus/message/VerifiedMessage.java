@@ -2,15 +2,20 @@ package org.nauset.consensus.message;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Bytes;
 
-/** A message that has passed every check that needs only its own bytes and the genesis. */
+/** A message that has passed every check that needs only its own bytes and the committee, unless it is of another epoch. */
 public final class VerifiedMessage {
     private final PeerMessage message;
     private final @Nullable VerifiedUnit unit;
+    private final int epoch;
+    private final @Nullable Bytes uncheckedFrame;
 
-    VerifiedMessage(PeerMessage message, @Nullable VerifiedUnit unit) {
+    VerifiedMessage(PeerMessage message, @Nullable VerifiedUnit unit, int epoch, @Nullable Bytes uncheckedFrame) {
         this.message = message;
         this.unit = unit;
+        this.epoch = epoch;
+        this.uncheckedFrame = uncheckedFrame;
     }
 
     public PeerMessage getMessage() {
@@ -20,5 +25,15 @@ public final class VerifiedMessage {
     /** Only for a {@link UnitMessage}. */
     public VerifiedUnit getUnit() {
         return Objects.requireNonNull(unit);
+    }
+
+    /** See {@link EpochFrame}. */
+    public int getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the frame if the message is only decoded, because it needs the verifier of another epoch. No core may get it. */
+    public @Nullable Bytes findUncheckedFrame() {
+        return uncheckedFrame;
     }
 }

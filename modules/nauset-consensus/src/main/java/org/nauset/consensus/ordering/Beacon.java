@@ -20,7 +20,7 @@ public final class Beacon {
     private long lowestRound;
 
     public Beacon(ClusterContext cluster, TaskRunner tasks, BitSet shareOffenders) {
-        context = cluster.getSigningContext();
+        context = cluster.getEpochSigningContext();
         combiner = new ShareCombiner(cluster.getBeaconThresholdKey(), cluster.getSchemes(), tasks, shareOffenders);
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.protocol.block.BatchUnit;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
@@ -15,17 +16,35 @@ import org.nauset.protocol.unit.UnitReference;
 /** The replicated state that follows from the batches alone: ordered units, timestamps and the creator ranking. */
 public final class OrderingHistory {
     private final int gcDepth;
+    private final long startHeight;
     private final SlotTable<BatchUnit> orderedUnits;
     private final long[] timestampsMillis;
     private final long[] newestRounds;
     private final CreatorRanking ranking;
     private long height;
 
-    public OrderingHistory(int validatorCount, int gcDepth, int priorityTierSize, long genesisTimestampMillis) {
+    public OrderingHistory(int validatorCount, int gcDepth, int priorityTierSize, long startTimestampMillis) {
+        this(validatorCount, gcDepth, priorityTierSize, startTimestampMillis, 0);
+    }
+
+    /** The empty history at the start of epoch. */
+    public OrderingHistory(Epoch epoch) {
+        this(
+                epoch.committee().getValidatorCount(),
+                epoch.committee().parameters().gcDepth(),
+                epoch.committee().parameters().priorityTierSize(),
+                epoch.startTimestampMillis(),
+                epoch.startHeight());
+    }
+
+    private OrderingHistory(
+            int validatorCount, int gcDepth, int priorityTierSize, long startTimestampMillis, long startHeight) {
         this.gcDepth = gcDepth;
+        this.startHeight = startHeight;
+        height = startHeight;
         orderedUnits = new SlotTable<>(validatorCount);
         timestampsMillis = new long[validatorCount];
-        Arrays.fill(timestampsMillis, genesisTimestampMillis);
+        Arrays.fill(timestampsMillis, startTimestampMillis);
         newestRounds = new long[validatorCount];
         ranking = new CreatorRanking(validatorCount, priorityTierSize);
     }
@@ -35,9 +54,14 @@ public final class OrderingHistory {
         return height;
     }
 
+    /** The round of the epoch's implicit units. */
+    public long getStartHeight() {
+        return startHeight;
+    }
+
     /** The lowest round that a batch above blockHeight can contain. */
     public long computeFloor(long blockHeight) {
-        return Math.max(1, blockHeight + 1 - gcDepth);
+        return Math.max(startHeight + 1, blockHeight + 1 - gcDepth);
     }
 
     public void appendBatch(List<BatchUnit> batch) {
@@ -46,7 +70,7 @@ public final class OrderingHistory {
         // Nearly all timely units of round height - 2 are ordered by now. The second bound keeps it within the
         // snapshot.
         long voterRound = Math.max(height - 2, height + 1 - gcDepth);
-        if (voterRound > 1) {
+        if (voterRound > startHeight + 1) {
             ranking.recordSupport(orderedUnits.listValues(voterRound, voterRound));
         }
     }

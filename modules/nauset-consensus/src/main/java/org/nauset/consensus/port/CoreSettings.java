@@ -30,6 +30,12 @@ public record CoreSettings(
         return new CoreSettings(validatorIndex, randomSeed, roundMillis, idleMillis, tuning, highLoad);
     }
 
+    /** The settings of one epoch's core. */
+    public CoreSettings withEpoch(int epoch, int committeeIndex) {
+        return new CoreSettings(
+                committeeIndex, randomSeed + epoch, roundIntervalMillis, idleRoundIntervalMillis, tuning, highLoad);
+    }
+
     public CoreSettings withTuning(CoreTuning newTuning) {
         return new CoreSettings(
                 validatorIndex, randomSeed, roundIntervalMillis, idleRoundIntervalMillis, newTuning, highLoad);

@@ -8,6 +8,7 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -18,7 +19,7 @@ import org.nauset.protocol.unit.UnitReference;
  */
 public interface ValidatorStore {
     /** @param parentHints the strong parents that replay could not infer; almost always empty */
-    record LoggedUnit(long location, Unit unit, List<UnitReference> parentHints) {}
+    record LoggedUnit(long location, Unit unit, List<UnitReference> parentHints, int epoch) {}
 
     /**
      * The entries that one logged unit contributes to a block.
@@ -27,6 +28,12 @@ public interface ValidatorStore {
      *     the unit, concatenated
      */
     record EntrySource(long unitLocation, BitSet includedInstructions) {}
+
+    /**
+     * Selects the epoch whose units and {@link SafetyRecordKeys safety records} the other methods write and return. It is 0
+     * after the store is opened.
+     */
+    void selectEpoch(Committee committee);
 
     /** The latest value of every safety record. Empty on a new or wiped disk. */
     Map<String, Bytes> getSafetyRecords();
@@ -49,7 +56,7 @@ public interface ValidatorStore {
     /** Appends a block built here. Its entries are those of sources, in order, so no payload is written again. */
     void appendBuiltBlock(CertifiedBlock block, List<EntrySource> sources);
 
-    /** Appends a peer's block that advances the certified height, with its payloads. */
+    /** Appends a block that advances the certified height, with its payloads. */
     void appendFetchedBlock(CertifiedBlock block);
 
     /** Thread-safe, without disk access. Damage can add a gap at any time. */

@@ -80,6 +80,14 @@ public final class RecoveryProtocol {
         }
     }
 
+    /** Skips the first pass if the previous epoch had finished one, which keeps a round trip out of the boundary. */
+    public void inheritPermission(RecoveryProtocol previous) {
+        if (previous.state == State.PERMITTED && signing.getMode() == SigningState.Mode.SIGNING) {
+            state = State.PERMITTED;
+            permittedMillis = previous.permittedMillis;
+        }
+    }
+
     /** Takes every verified header. Call before the unit is logged, so that a stale disk is marked first. */
     public void observeHeader(SignedHeader header) {
         UnitReference reference = header.getReference();
@@ -180,7 +188,7 @@ public final class RecoveryProtocol {
         List<UnitReference> counted = replies.values().stream()
                 .filter(newest -> state == State.CONFIRMING || isConfirmed(newest))
                 .toList();
-        int requiredCount = context.cluster().getGenesis().getQuorumSize() - (signing.isRecovering() ? 0 : 1);
+        int requiredCount = context.cluster().getCommittee().getQuorumSize() - (signing.isRecovering() ? 0 : 1);
         if (counted.size() < requiredCount) {
             warnIfMarkBlocks(counted.size(), requiredCount);
             return;
@@ -198,7 +206,7 @@ public final class RecoveryProtocol {
         long ownRound = Math.max(
                 graph.getNewestRound(context.getOwnIndex()),
                 ownHeader == null ? 0 : ownHeader.getHeader().round());
-        long fence = Math.max(highestRound + 1, ownRound);
+        long fence = Math.max(Math.max(highestRound, graph.getStartRound()) + 1, ownRound);
         if (ownRound <= previousFence) {
             previousFence = -1;
             signing.setFence(fence);

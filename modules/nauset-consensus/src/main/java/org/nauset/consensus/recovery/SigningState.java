@@ -1,11 +1,14 @@
 package org.nauset.consensus.recovery;
 
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.unit.SignedHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,9 +22,13 @@ import org.slf4j.LoggerFactory;
  * MARKED, RECOVERING -> FENCED recovery has found the highest round that this validator can have signed
  * FENCED -> SIGNING            the first unit above the fence is signed
  * </pre>
+ *
+ * <p>The record belongs to one epoch. A recovered validator is <em>unconfirmed</em> until the certified height reaches its
+ * fence. That proves that the epoch had not ended when the disk was lost. Otherwise the lost disk may have signed in the next
+ * epoch too, so the validator recovers there again.
  */
 public final class SigningState {
-    public static final String RECORD_KEY = "signing";
+    public static final String RECORD_KEY = SafetyRecordKeys.SIGNING_KEY;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SigningState.class);
 
@@ -34,30 +41,51 @@ public final class SigningState {
         MARKED
     }
 
-    /** @param round the last round signed, or the fence */
+    /**
+     * @param round the last round signed, or the fence
+     * @param fence that of the latest recovery in the epoch, or 0
+     */
     @SuppressWarnings("EnumOrdinal")
-    private record Content(Mode mode, long round, @Nullable SignedHeader header) {
+    private record Content(Mode mode, long round, @Nullable SignedHeader header, int epoch, long fence) {
         static Content read(ByteReader reader) {
             int code = (int) MalformedException.checkRange(
                     "signingMode", reader.readUnsignedByte(), 0, Mode.values().length - 1L);
+            long round = reader.readCounter("round");
+            SignedHeader header = reader.readOptional(SignedHeader::read);
+            // Release 0.1.0 ends the record here.
+            boolean hasEpoch = reader.getRemainingBytes() > 0;
             return new Content(
-                    Mode.values()[code], reader.readCounter("round"), reader.readOptional(SignedHeader::read));
+                    Mode.values()[code],
+                    round,
+                    header,
+                    hasEpoch ? reader.readInt() : 0,
+                    hasEpoch ? reader.readCounter("fence") : 0);
         }
 
         Content withMode(Mode newMode) {
-            return new Content(newMode, round, header);
+            return withRound(newMode, round, header);
+        }
+
+        Content withRound(Mode newMode, long newRound, @Nullable SignedHeader newHeader) {
+            return new Content(newMode, newRound, newHeader, epoch, fence);
+        }
+
+        Content withoutRecord() {
+            return withRound(Mode.RECOVERING, 0, null);
         }
 
         void saveRecord(ValidatorStore store) {
             ByteWriter writer = new ByteWriter()
                     .writeUnsignedByte(mode.ordinal())
                     .writeLong(round)
-                    .writeOptional(header, SignedHeader::write);
+                    .writeOptional(header, SignedHeader::write)
+                    .writeInt(epoch)
+                    .writeLong(fence);
             store.putSafetyRecord(RECORD_KEY, writer.toBytes());
         }
     }
 
-    private static final Content LOST_RECORD = new Content(Mode.RECOVERING, 0, null);
+    private static final Content LOST_RECORD = new Content(Mode.RECOVERING, 0, null, 0, 0);
 
     private final ValidatorStore store;
     private Content content;
@@ -70,14 +98,14 @@ public final class SigningState {
 
     /** Writes the first record of a validator that has never signed, so that it is not mistaken for a wiped one. */
     public static void initializeStore(ValidatorStore store) {
-        new Content(Mode.SIGNING, 0, null).saveRecord(store);
+        new Content(Mode.SIGNING, 0, null, 0, 0).saveRecord(store);
     }
 
     /** Marks a disk restored from a backup. */
     public static void markRecovering(ValidatorStore store) {
         SigningState state = new SigningState(store);
         boolean hasRecord = state.getMode() == Mode.SIGNING || state.getMode() == Mode.MARKED;
-        (hasRecord ? state.content.withMode(Mode.MARKED) : LOST_RECORD).saveRecord(store);
+        (hasRecord ? state.content.withMode(Mode.MARKED) : state.content.withoutRecord()).saveRecord(store);
     }
 
     /** Declares a marked disk to be the original. Returns false, with no change, if it is known to have lost data. */
@@ -89,6 +117,30 @@ public final class SigningState {
         return state.getMode() != Mode.RECOVERING;
     }
 
+    /** No unit of an earlier epoch may be signed. */
+    public int getEpoch() {
+        return content.epoch();
+    }
+
+    /** True if the validator need not recover in an epoch that starts at or above height. */
+    public boolean isConfirmed(long height) {
+        return !isRecovering() && content.fence() <= height;
+    }
+
+    /** Moves the record to epoch, unless it is there already. */
+    public void enterEpoch(Epoch epoch, EpochChain epochs) {
+        if (epoch.getNumber() > content.epoch()) {
+            long lastHeight = epochs.getEpoch(content.epoch() + 1).startHeight();
+            Mode mode = getMode() == Mode.FENCED ? Mode.SIGNING : getMode();
+            setContent(new Content(
+                    content.fence() <= lastHeight ? mode : Mode.RECOVERING,
+                    epoch.startHeight(),
+                    null,
+                    epoch.getNumber(),
+                    0));
+        }
+    }
+
     /** No unit at or below this round may be signed. */
     public long getLastRound() {
         return isRecovering() ? 0 : content.round();
@@ -96,13 +148,13 @@ public final class SigningState {
 
     /** Call after the unit is appended: a record without its unit would lose the round, and with it a quorum. */
     public void recordSignedUnit(SignedHeader header) {
-        setContent(new Content(Mode.SIGNING, header.getHeader().round(), header));
+        setContent(content.withRound(Mode.SIGNING, header.getHeader().round(), header));
     }
 
     /** Takes an own unit from the log, where a crash may have cut off its record. */
     public void replayOwnUnit(SignedHeader header) {
         if (isAboveRecord(header.getHeader().round())) {
-            setContent(new Content(
+            setContent(content.withRound(
                     getMode() == Mode.MARKED ? Mode.MARKED : Mode.SIGNING,
                     header.getHeader().round(),
                     header));
@@ -128,11 +180,11 @@ public final class SigningState {
     }
 
     void startRecovering() {
-        setContent(LOST_RECORD);
+        setContent(content.withoutRecord());
     }
 
     void setFence(long round) {
-        setContent(new Content(Mode.FENCED, round, null));
+        setContent(new Content(Mode.FENCED, round, null, content.epoch(), round));
     }
 
     private static Mode getEffectiveMode(Content content) {

@@ -12,7 +12,7 @@ import org.nauset.consensus.port.HistoryGaps;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.sync.SyncSources.Outcome;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -178,13 +178,13 @@ final class Backfill {
 
     /** A height is obtainable if f + 1 peers claim it, or one that is not discredited. So liars cannot keep backfill open. */
     private LongRanges findUnobtainableHeights(LongRanges missingHeights) {
-        Genesis genesis = context.cluster().getGenesis();
-        if (missingHeights.isEmpty() || peerHeights.getClaimCount() < genesis.getQuorumSize() - 1) {
+        Committee committee = context.cluster().getCommittee();
+        if (missingHeights.isEmpty() || peerHeights.getClaimCount() < committee.getQuorumSize() - 1) {
             searchingSinceMillis = Long.MAX_VALUE;
             return LongRanges.EMPTY;
         }
         searchingSinceMillis = Math.min(searchingSinceMillis, context.getNowMillis());
-        if (peerHeights.getClaimCount() < genesis.getValidatorCount() - 1
+        if (peerHeights.getClaimCount() < committee.getValidatorCount() - 1
                 && context.getNowMillis() - searchingSinceMillis < PEER_TIMEOUT_MILLIS) {
             return missingHeights.intersect(unobtainableHeights);
         }
@@ -199,7 +199,8 @@ final class Backfill {
                 doubtfulClaims.add(claim);
             }
         }
-        return unclaimedHeights.subtract(HistoryReports.findCommonHeights(doubtfulClaims, genesis.getFaultBound() + 1));
+        return unclaimedHeights.subtract(
+                HistoryReports.findCommonHeights(doubtfulClaims, committee.getFaultBound() + 1));
     }
 
     private void setUnobtainableHeights(LongRanges heights) {

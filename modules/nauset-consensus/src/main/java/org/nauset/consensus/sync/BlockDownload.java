@@ -68,7 +68,7 @@ final class BlockDownload extends Download {
         if (partialBlock == null) {
             // The certified header bounds what the further replies may add.
             verifyCheckpoint(cluster, part.checkpoint(), firstHeight);
-            partialBlock = new BlockReply.Part(part.checkpoint(), part.batch(), 0, new ArrayList<>());
+            partialBlock = new BlockReply.Part(part.checkpoint(), part.batch(), part.records(), 0, new ArrayList<>());
         }
         long partBytes = 0;
         for (Entry entry : part.entries()) {
@@ -97,6 +97,6 @@ final class BlockDownload extends Download {
     }
 
     private static CertifiedBlock verifyContent(BlockReply.Part part) {
-        return CertifiedBlock.verifyContent(part.checkpoint(), part.batch(), part.entries());
+        return CertifiedBlock.verifyContent(part.checkpoint(), part.batch(), part.records(), part.entries());
     }
 }

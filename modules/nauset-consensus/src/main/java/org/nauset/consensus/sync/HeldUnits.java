@@ -5,7 +5,7 @@ import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.PendingUnit;
 import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -19,13 +19,14 @@ public final class HeldUnits {
     /** Checking this many signatures of a round takes about 13 ms of one core. */
     private static final int MAX_CHEAP_ENVELOPE_COUNT = 256;
 
-    private final Genesis genesis;
+    private final Committee committee;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
     private final Predicate<UnitReference> isAttested;
 
-    public HeldUnits(Genesis genesis, UnitGraph graph, PendingUnits pendingUnits, Predicate<UnitReference> isAttested) {
-        this.genesis = genesis;
+    public HeldUnits(
+            Committee committee, UnitGraph graph, PendingUnits pendingUnits, Predicate<UnitReference> isAttested) {
+        this.committee = committee;
         this.graph = graph;
         this.pendingUnits = pendingUnits;
         this.isAttested = isAttested;
@@ -64,7 +65,7 @@ public final class HeldUnits {
         int missingCount = 0;
         int envelopeCount = 0;
         int attestedCount = 0;
-        for (int creator = 0; creator < genesis.getValidatorCount(); creator++) {
+        for (int creator = 0; creator < committee.getValidatorCount(); creator++) {
             AdmittedUnit admitted = graph.findFirstUnit(round, creator);
             PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
             if (admitted != null) {
@@ -73,7 +74,7 @@ public final class HeldUnits {
             } else if (pending != null) {
                 envelopeCount += pending.getEnvelopeCount();
                 attestedCount += isAttested.test(pending.getReference()) ? pending.getEnvelopeCount() : 0;
-            } else if (++missingCount > genesis.getFaultBound()) {
+            } else if (++missingCount > committee.getFaultBound()) {
                 return false;
             }
         }

@@ -96,7 +96,7 @@ public final class MaintenanceCheck {
                 .boxed()
                 .toList();
         int signerCount = context.getValidatorCount() - 1 - inactivePeers.size();
-        int quorumSize = context.cluster().getGenesis().getQuorumSize();
+        int quorumSize = context.cluster().getCommittee().getQuorumSize();
         return signerCount >= quorumSize
                 ? null
                 : "signingPeerCount=" + signerCount + "; expected at least quorumSize=" + quorumSize + ". Peers "
@@ -110,7 +110,7 @@ public final class MaintenanceCheck {
                 .map(reports::findReport)
                 .filter(Objects::nonNull)
                 .toList();
-        int copyCount = context.cluster().getGenesis().getFaultBound() + 1;
+        int copyCount = context.cluster().getCommittee().getFaultBound() + 1;
         LongRanges scarceHeights = context.ports()
                 .store()
                 .getArchive()

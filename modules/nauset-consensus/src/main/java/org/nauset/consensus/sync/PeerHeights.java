@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerStatus;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 
 /** The heights that peers claim in their statuses. Claims choose what to request and to keep; only checkpoints prove content. */
 public final class PeerHeights {
@@ -41,10 +41,10 @@ public final class PeerHeights {
     void refreshHeights() {
         long expiryMillis = context.getNowMillis() - CLAIM_TIMEOUT_MILLIS;
         claims.values().removeIf(claim -> claim.receivedMillis() < expiryMillis);
-        Genesis genesis = context.cluster().getGenesis();
+        Committee committee = context.cluster().getCommittee();
         long[] heights = sortClaims(PeerStatus::certifiedHeight);
         highestHeight = getHeightByRank(heights, 1);
-        clusterHeight = getHeightByRank(heights, genesis.getFaultBound() + 1);
+        clusterHeight = getHeightByRank(heights, committee.getFaultBound() + 1);
         long[] connectedHeights = IntStream.range(0, lastClaimedHeights.length)
                 .filter(peer -> peer != context.getOwnIndex()
                         && (claims.containsKey(peer)
@@ -52,10 +52,10 @@ public final class PeerHeights {
                 .mapToLong(peer -> lastClaimedHeights[peer])
                 .sorted()
                 .toArray();
-        quorumHeight = getHeightByRank(connectedHeights, genesis.getQuorumSize());
+        quorumHeight = getHeightByRank(connectedHeights, committee.getQuorumSize());
         long[] snapshotHeights = sortClaims(PeerStatus::snapshotHeight);
-        confirmedHeight = getHeightByRank(snapshotHeights, genesis.getFaultBound() + 1);
-        replicatedHeight = getHeightByRank(snapshotHeights, genesis.getQuorumSize() - 1);
+        confirmedHeight = getHeightByRank(snapshotHeights, committee.getFaultBound() + 1);
+        replicatedHeight = getHeightByRank(snapshotHeights, committee.getQuorumSize() - 1);
     }
 
     /**

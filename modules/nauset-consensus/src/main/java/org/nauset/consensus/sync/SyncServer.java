@@ -134,6 +134,7 @@ public final class SyncServer {
         return new BlockReply.Part(
                 block.checkpoint(),
                 firstEntryIndex == 0 ? block.batch() : List.of(),
+                firstEntryIndex == 0 ? block.records() : List.of(),
                 firstEntryIndex,
                 block.entries().subList(firstEntryIndex, endIndex));
     }

@@ -98,7 +98,7 @@ final class SyncSources {
         BitSet busyPeers = new BitSet();
         listDownloads(Download.class).forEach(download -> busyPeers.set(download.peer));
         List<Candidate> candidates = new ArrayList<>();
-        for (int offset = 1; offset < sources.size(); offset++) {
+        for (int offset = 1; offset <= sources.size(); offset++) {
             int peer = (context.getOwnIndex() + offset) % sources.size();
             PeerStatus status = peerHeights.findStatus(peer);
             if (status != null && !busyPeers.get(peer) && context.getNowMillis() >= sources.get(peer).availableMillis) {
@@ -171,7 +171,7 @@ final class SyncSources {
                         && source.slowBytesPerMillisecond * MAX_SLOWDOWN_FACTOR >= getFastestRate())
                 .count();
         return slowSourceCount
-                > Math.min(context.cluster().getGenesis().getFaultBound(), Synchronizer.MAX_DOWNLOADS / 2);
+                > Math.min(context.cluster().getCommittee().getFaultBound(), Synchronizer.MAX_DOWNLOADS / 2);
     }
 
     /** Returns the downloads that have just become overdue. */

@@ -238,7 +238,7 @@ public final class Synchronizer {
                     ? State.AWAITING_SNAPSHOT
                     : State.DOWNLOADING;
         }
-        if (getStallMillis() >= STALL_MILLIS) {
+        if (getStallMillis() >= STALL_MILLIS || !context.isVoting()) {
             return State.STALLED;
         }
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
@@ -337,7 +337,8 @@ public final class Synchronizer {
             snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
         }
         triedSnapshotSources.set(candidate.peer());
-        if (triedSnapshotSources.cardinality() > context.cluster().getGenesis().getFaultBound()) {
+        if (triedSnapshotSources.cardinality()
+                > context.cluster().getCommittee().getFaultBound()) {
             triedSnapshotSources.clear();
         }
         snapshotDownloads.startDownload(candidate.peer());

@@ -2,7 +2,7 @@ package org.nauset.consensus.verification;
 
 import java.util.BitSet;
 import org.nauset.consensus.collection.SlotTable;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -16,9 +16,9 @@ final class AttestationTable {
     private final int faultBound;
     private final SlotTable<Attesters> attesters;
 
-    AttestationTable(Genesis genesis) {
-        validatorCount = genesis.getValidatorCount();
-        faultBound = genesis.getFaultBound();
+    AttestationTable(Committee committee) {
+        validatorCount = committee.getValidatorCount();
+        faultBound = committee.getFaultBound();
         attesters = new SlotTable<>(validatorCount);
     }
 

@@ -18,7 +18,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +59,7 @@ public final class EnvelopeVerification {
     private long verifiedSignatureCount;
 
     public EnvelopeVerification(
-            Genesis genesis,
+            Committee committee,
             CoreSettings settings,
             UnitGraph graph,
             ClientRegistry registry,
@@ -70,9 +70,9 @@ public final class EnvelopeVerification {
         this.registry = registry;
         this.outbox = outbox;
         this.ports = ports;
-        attestations = new AttestationTable(genesis);
-        assignment = new VerifierAssignment(genesis, settings.validatorIndex());
-        verdictsByUnit = new SlotTable<>(genesis.getValidatorCount());
+        attestations = new AttestationTable(committee);
+        assignment = new VerifierAssignment(committee, settings.validatorIndex());
+        verdictsByUnit = new SlotTable<>(committee.getValidatorCount());
     }
 
     /** Starts checking a newly admitted unit if it is assigned to this validator. */

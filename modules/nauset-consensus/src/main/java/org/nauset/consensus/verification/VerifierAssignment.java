@@ -2,7 +2,7 @@ package org.nauset.consensus.verification;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -26,10 +26,10 @@ final class VerifierAssignment {
     private final double[] missScores;
     private double maxMissScore = Double.MAX_VALUE;
 
-    VerifierAssignment(Genesis genesis, int ownIndex) {
+    VerifierAssignment(Committee committee, int ownIndex) {
         this.ownIndex = ownIndex;
-        validatorCount = genesis.getValidatorCount();
-        faultBound = genesis.getFaultBound();
+        validatorCount = committee.getValidatorCount();
+        faultBound = committee.getFaultBound();
         activeUntilMillis = new long[validatorCount];
         Arrays.fill(activeUntilMillis, Long.MIN_VALUE);
         missScores = new double[validatorCount];

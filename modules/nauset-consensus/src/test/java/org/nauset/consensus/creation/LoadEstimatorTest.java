@@ -15,7 +15,8 @@ final class LoadEstimatorTest {
     private static final Genesis GENESIS =
             DealtCluster.dealLocalCluster(16, 0, new Random(1)).genesis();
 
-    private final LoadEstimator estimator = new LoadEstimator(GENESIS, CoreSettings.createDefaults(0, 0), 0);
+    private final LoadEstimator estimator =
+            new LoadEstimator(GENESIS.createCommittee(), CoreSettings.createDefaults(0, 0), 0);
 
     @Test
     void faultyCreatorsCannotTurnOnDelaysAtTheStandardLoad() {

@@ -71,7 +71,7 @@ final class GapLimitTest {
     /** @param gatewayIndex among the member's gateways */
     private List<EnvelopeOutcome> executeInstructions(
             Ledger target, int memberIndex, int gatewayIndex, long... sequences) {
-        Digest gatewayId = CLUSTER.getGenesis().initialClients().stream()
+        Digest gatewayId = CLUSTER.getClusterGenesis().initialClients().stream()
                 .filter(client -> client.memberIndex() == memberIndex && client.role() == ClientRole.GATEWAY)
                 .toList()
                 .get(gatewayIndex)

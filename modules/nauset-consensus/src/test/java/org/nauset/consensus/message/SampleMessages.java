@@ -8,9 +8,13 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Seeded, valid peer messages of every type. */
@@ -62,6 +66,13 @@ public final class SampleMessages {
                         random.nextBoolean() ? samples.createSignedHeader() : null);
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());
             case ALERT -> alert;
+            case EPOCH_PROOF_REQUEST -> new EpochProofRequest(1 + random.nextInt(1000));
+            case EPOCH_PROOF_REPLY ->
+                new EpochProofReply(new EpochProof(
+                        new StartRecord(Proposal.createActivation(CLUSTER.getCommittee(), 0, 2), Signatures.NONE),
+                        CLUSTER.getEpoch().keys(),
+                        samples.createDigest(),
+                        samples.createCheckpoint()));
             case PING -> new Ping(random.nextLong());
             case PONG -> new Pong(random.nextLong());
             case RELAY_SUBSCRIPTION -> new RelaySubscription(samples.createBitSet());

@@ -13,7 +13,7 @@ import org.nauset.protocol.unit.UnitReference;
 /** Seven validators, so f = 2. Validator 0 creates the units. */
 class AttestationTableTest {
     private final AttestationTable table = new AttestationTable(
-            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis());
+            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis().createCommittee());
     private final UnitReference unit = new UnitReference(0, 5, Digest.ZERO);
 
     @Test

@@ -116,7 +116,8 @@ record AdversaryContext(
                 UnitPayload.computeDigest(payload),
                 Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES]));
         SigningKey key = Objects.requireNonNull(colluderKeys.get(creator));
-        return new UnitMessage(digests, new Unit(SignedHeader.sign(cluster.getSigningContext(), key, header), payload));
+        return new UnitMessage(
+                digests, new Unit(SignedHeader.sign(cluster.getEpochSigningContext(), key, header), payload));
     }
 
     /** Signs an own unit whose parents do not exist. */

@@ -14,7 +14,6 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
@@ -85,9 +84,7 @@ final class SplitVotesBehavior implements ByzantineBehavior {
             case 2 -> Role.DISSENTER;
             default -> Role.CANDIDATE;
         };
-        ProtocolParameters parameters = context.cluster().getParameters();
-        history = new OrderingHistory(
-                context.cluster().getValidatorCount(), parameters.gcDepth(), parameters.priorityTierSize(), 0);
+        history = new OrderingHistory(context.cluster().getEpoch());
     }
 
     /** Repeats the ranking. After a restart or a snapshot it lacks blocks, and keeps its last result. */
@@ -124,7 +121,7 @@ final class SplitVotesBehavior implements ByzantineBehavior {
         }
         isLate = role == Role.LATE_VOTER || (role == Role.CANDIDATE && isAttackRound(round + 1));
         Predicate<UnitHeader> isUseful = createParentFilter(round);
-        int quorumSize = context.cluster().getGenesis().getQuorumSize();
+        int quorumSize = context.cluster().getCommittee().getQuorumSize();
         long usefulCount =
                 admitted.stream().map(SignedHeader::getHeader).filter(isUseful).count();
         long timelyCount =

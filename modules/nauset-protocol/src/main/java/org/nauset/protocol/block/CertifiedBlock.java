@@ -1,21 +1,33 @@
 package org.nauset.protocol.block;
 
 import java.util.List;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.MalformedException;
 
 /** A block whose content matches its checkpoint's header. Immutable. */
-public record CertifiedBlock(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries, MerkleTree tree) {
+public record CertifiedBlock(
+        Checkpoint checkpoint,
+        List<BatchUnit> batch,
+        List<ControlRecord> records,
+        List<Entry> entries,
+        MerkleTree tree) {
+    /** A block without control records. */
+    public CertifiedBlock(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries, MerkleTree tree) {
+        this(checkpoint, batch, List.of(), entries, tree);
+    }
+
     /**
      * Hashes the content and compares it with the header. Does not check the checkpoint's signature.
      *
      * @throws MalformedException if they differ
      */
-    public static CertifiedBlock verifyContent(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries) {
+    public static CertifiedBlock verifyContent(
+            Checkpoint checkpoint, List<BatchUnit> batch, List<ControlRecord> records, List<Entry> entries) {
         BlockHeader header = checkpoint.header();
-        if (!BatchUnit.computeBatchDigest(batch).equals(header.batchDigest())) {
+        if (!new Batch(batch, records).computeDigest().equals(header.batchDigest())) {
             throw new MalformedException("batch at height=" + header.height() + " differs from its checkpoint");
         }
-        return new CertifiedBlock(checkpoint, batch, entries, verifyEntries(header, entries));
+        return new CertifiedBlock(checkpoint, batch, records, entries, verifyEntries(header, entries));
     }
 
     /** @throws MalformedException unless entries are exactly those of header */

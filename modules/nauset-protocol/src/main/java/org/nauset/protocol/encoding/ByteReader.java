@@ -48,6 +48,13 @@ public final class ByteReader {
         return (int) ByteWriter.INT.get(input.getArray(), consumeBytes(Integer.BYTES));
     }
 
+    /** Returns the next {@link #readInt} without consuming it. */
+    public int peekInt() {
+        int value = readInt();
+        position -= Integer.BYTES;
+        return value;
+    }
+
     /** Reads a 4-byte value from 0 to maximum. */
     public int readCount(String name, int maximum) {
         return (int) MalformedException.checkRange(name, readInt(), 0, maximum);

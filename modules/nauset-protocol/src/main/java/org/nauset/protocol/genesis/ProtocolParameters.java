@@ -117,7 +117,7 @@ public record ProtocolParameters(
                 "priority_tier_size", priorityTierSize, Genesis.computeFaultBound(validatorCount) + 1L, validatorCount);
     }
 
-    static ProtocolParameters read(ByteReader reader) {
+    public static ProtocolParameters read(ByteReader reader) {
         return new ProtocolParameters(
                 reader.readInt(),
                 reader.readInt(),
@@ -133,7 +133,7 @@ public record ProtocolParameters(
                 reader.readInt());
     }
 
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeInt(maxPayloadBytes)
                 .writeInt(maxEnvelopeBytes)
                 .writeInt(maxUnitBytes)

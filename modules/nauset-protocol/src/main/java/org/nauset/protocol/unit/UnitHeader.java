@@ -11,6 +11,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
@@ -91,14 +92,14 @@ public record UnitHeader(
     }
 
     /** @throws MalformedException if the header breaks a rule that depends only on its own bytes */
-    public void checkStructure(Genesis genesis) {
-        int validatorCount = genesis.getValidatorCount();
+    public void checkStructure(Committee committee) {
+        int validatorCount = committee.getValidatorCount();
         MalformedException.checkRange("creator", creator, 0, validatorCount - 1L);
         MalformedException.checkRange("round", round, 1, ByteReader.MAX_COUNTER);
         MalformedException.checkRange("strongParentsLength", strongParentCreators.length(), 0, validatorCount);
         MalformedException.checkRange(
-                "strongParentCount", strongParentCreators.cardinality(), genesis.getQuorumSize(), validatorCount);
-        long lowestRound = Math.max(1, round - genesis.parameters().gcDepth());
+                "strongParentCount", strongParentCreators.cardinality(), committee.getQuorumSize(), validatorCount);
+        long lowestRound = Math.max(1, round - committee.parameters().gcDepth());
         int previousCreator = -1;
         for (UnitReference parent : weakParents) {
             MalformedException.checkRange(

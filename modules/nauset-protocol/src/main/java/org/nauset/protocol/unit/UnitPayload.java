@@ -3,6 +3,7 @@ package org.nauset.protocol.unit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -13,7 +14,8 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** The encoding of a unit's payload: frames, each preceded by its 4-byte length. A frame is an envelope, except that the first
- * may hold the creator's clock. That frame is too short for an envelope, so every release skips it in blocks.
+ * may hold the creator's clock. That frame is too short for an envelope, so every release skips it in blocks. The same
+ * holds for a control record, which counts only as the first frame that is not the clock.
  */
 public final class UnitPayload {
     private static final int CLOCK_FRAME_BYTES = Integer.BYTES + Long.BYTES;
@@ -38,6 +40,22 @@ public final class UnitPayload {
         return reader.getRemainingBytes() >= CLOCK_FRAME_BYTES && reader.readInt() == Long.BYTES
                 ? reader.readLong()
                 : unit.getHeader().timestampMillis();
+    }
+
+    /** Returns the frame that claims to be the payload's control record, or null. The framing must be valid. */
+    public static @Nullable Bytes findRecordFrame(Bytes payload) {
+        ByteReader reader = new ByteReader(payload);
+        Bytes frame = payload.isEmpty() ? Bytes.EMPTY : reader.readBytes();
+        if (frame.getLength() == Long.BYTES && reader.getRemainingBytes() > 0) {
+            frame = reader.readBytes();
+        }
+        return ControlRecord.isRecordFrame(frame) ? frame : null;
+    }
+
+    /** The payload of a unit that holds its creator's clock and one control record. */
+    public static Bytes encodeRecord(ControlRecord record, long clockMillis, ProtocolParameters parameters) {
+        Bytes payload = new ByteWriter().writeBytes(record.encode()).toBytes();
+        return hasSpaceForClock(1, payload.getLength(), parameters) ? prependClock(clockMillis, payload) : payload;
     }
 
     /** The clock frame counts towards both limits of a unit. */

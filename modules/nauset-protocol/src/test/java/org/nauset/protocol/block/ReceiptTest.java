@@ -65,16 +65,17 @@ class ReceiptTest {
         List<Entry> entries = block.entries();
         List<BatchUnit> otherBatch = List.of(new BatchUnit(samples.createReference(), 0, new BitSet()));
 
-        assertThat(CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), entries)
+        assertThat(CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), List.of(), entries)
                         .entries())
                 .isEqualTo(entries);
-        assertThatThrownBy(() -> CertifiedBlock.verifyContent(block.checkpoint(), otherBatch, entries))
+        assertThatThrownBy(() -> CertifiedBlock.verifyContent(block.checkpoint(), otherBatch, List.of(), entries))
                 .hasMessageContaining("batch at height=");
         for (List<Entry> altered : List.of(
                 Lists.reverse(entries),
                 entries.subList(0, 2),
                 List.of(entries.get(0), entries.get(1), entries.get(2), entries.get(2)))) {
-            assertThatThrownBy(() -> CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), altered))
+            assertThatThrownBy(
+                            () -> CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), List.of(), altered))
                     .hasMessageContaining("entries at height=");
         }
     }

@@ -24,8 +24,10 @@ class UnitValidityTest {
 
     @Test
     void enforcesEachStructuralRule() {
-        createHeader(3, 200, 0b0111, new UnitReference(3, 100, Digest.ZERO)).checkStructure(SampleValues.GENESIS);
-        createHeader(0, 200, 0b0111, new UnitReference(3, 198, Digest.ZERO)).checkStructure(SampleValues.GENESIS);
+        createHeader(3, 200, 0b0111, new UnitReference(3, 100, Digest.ZERO))
+                .checkStructure(SampleValues.GENESIS.createCommittee());
+        createHeader(0, 200, 0b0111, new UnitReference(3, 198, Digest.ZERO))
+                .checkStructure(SampleValues.GENESIS.createCommittee());
 
         UnitReference weakParent = new UnitReference(3, 150, Digest.ZERO);
         assertInvalid(createHeader(4, 200, 0b0111), "creator=4");
@@ -113,7 +115,7 @@ class UnitValidityTest {
     }
 
     private static void assertInvalid(UnitHeader header, String expectedText) {
-        assertThatThrownBy(() -> header.checkStructure(SampleValues.GENESIS))
+        assertThatThrownBy(() -> header.checkStructure(SampleValues.GENESIS.createCommittee()))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining(expectedText);
     }

@@ -17,7 +17,8 @@ public enum RecordType {
     BUCKET(11),
     TABLE(12),
     DIRECTORY(13),
-    COVERAGE(14);
+    COVERAGE(14),
+    EPOCH_BLOCK(15);
 
     private static final RecordType[] BY_CODE = values();
 

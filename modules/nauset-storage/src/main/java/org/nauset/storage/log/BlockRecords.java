@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.nauset.consensus.port.ValidatorStore.EntrySource;
+import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.MalformedException;
@@ -29,13 +31,14 @@ import org.nauset.storage.file.Varints;
 /**
  * The bodies of block records. Both kinds hold the checkpoint, the entry sources and the batch. A whole block has no
  * sources and continues with its entries; a built block continues with what its units lack: each entry's member
- * index and ordinal.
+ * index and ordinal. After epoch 0, the rules for parsing its units precede those.
  */
 public final class BlockRecords {
     /** A decoded block whose content has not been compared with its checkpoint. */
-    public record BlockContent(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries) {
+    public record BlockContent(
+            Checkpoint checkpoint, List<BatchUnit> batch, List<ControlRecord> records, List<Entry> entries) {
         public BlockContent(CertifiedBlock block) {
-            this(block.checkpoint(), block.batch(), block.entries());
+            this(block.checkpoint(), block.batch(), block.records(), block.entries());
         }
 
         public long getHeight() {
@@ -59,7 +62,8 @@ public final class BlockRecords {
     private BlockRecords() {}
 
     /** Returns the record's location. */
-    public static long appendBuiltBlock(LogWriter log, BlockContent block, List<EntrySource> sources) {
+    public static long appendBuiltBlock(
+            LogWriter log, BlockContent block, List<EntrySource> sources, EpochRules rules) {
         int sourceEntryCount = sources.stream()
                 .mapToInt(source -> source.includedInstructions().cardinality())
                 .sum();
@@ -67,8 +71,12 @@ public final class BlockRecords {
             throw new IllegalArgumentException("sources at height=" + block.getHeight() + " select entryCount="
                     + sourceEntryCount + "; expected " + block.entries().size());
         }
-        return log.appendRecord(RecordType.BUILT_BLOCK, estimateBodyBytes(block, BYTES_PER_BUILT_ENTRY), writer -> {
+        RecordType type = rules.epoch() == 0 ? RecordType.BUILT_BLOCK : RecordType.EPOCH_BLOCK;
+        return log.appendRecord(type, estimateBodyBytes(block, BYTES_PER_BUILT_ENTRY), writer -> {
             writePrefix(block, sources, writer);
+            if (type == RecordType.EPOCH_BLOCK) {
+                rules.write(writer);
+            }
             for (Entry entry : block.entries()) {
                 Varints.writeVarint(writer, entry.memberIndex());
                 // Both numbers count the client's entries, so their difference is small.
@@ -103,7 +111,8 @@ public final class BlockRecords {
     public static CertifiedBlock verifyRecord(LogCursor cursor, BlockRow row, StoredRecord record) throws IOException {
         return runDecoder(cursor, row, () -> {
             BlockContent content = decodeContent(cursor, row, record);
-            return CertifiedBlock.verifyContent(content.checkpoint(), content.batch(), content.entries());
+            return CertifiedBlock.verifyContent(
+                    content.checkpoint(), content.batch(), content.records(), content.entries());
         });
     }
 
@@ -148,7 +157,10 @@ public final class BlockRecords {
         ByteReader reader = new ByteReader(record.getBody());
         Checkpoint checkpoint = Checkpoint.read(reader);
         List<EntrySource> sources = readSources(reader);
-        List<BatchUnit> batch = BatchUnit.readBatch(reader);
+        Batch batch = Batch.read(reader);
+        EpochRules rules = record.getType() == RecordType.EPOCH_BLOCK
+                ? EpochRules.read(reader)
+                : EpochRules.createFirst(cursor.getParameters());
         BlockHeader header = checkpoint.header();
         MalformedException.checkRange("height", header.height(), row.height(), row.height());
         List<Entry> entries = new ArrayList<>(Math.min(header.entryCount(), reader.getRemainingBytes()));
@@ -165,7 +177,7 @@ public final class BlockRecords {
         for (EntrySource source : sources) {
             Unit unit = Objects.requireNonNull(units.get(source.unitLocation()));
             int instructionIndex = 0;
-            for (Envelope envelope : UnitPayload.parseEnvelopes(unit.payload(), cursor.getParameters())) {
+            for (Envelope envelope : UnitPayload.parseEnvelopes(unit.payload(), rules.parameters())) {
                 for (int payloadIndex = 0; payloadIndex < envelope.getPayloads().size(); payloadIndex++) {
                     if (source.includedInstructions().get(instructionIndex++)) {
                         entries.add(readBuiltEntry(
@@ -174,7 +186,7 @@ public final class BlockRecords {
                 }
             }
         }
-        return new BlockContent(checkpoint, batch, Collections.unmodifiableList(entries));
+        return new BlockContent(checkpoint, batch.units(), batch.records(), Collections.unmodifiableList(entries));
     }
 
     /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */
@@ -201,7 +213,7 @@ public final class BlockRecords {
         writer.writeList(
                 sources,
                 (source, output) -> output.writeLong(source.unitLocation()).writeBitSet(source.includedInstructions()));
-        BatchUnit.writeBatch(block.batch(), writer);
+        new Batch(block.batch(), block.records()).write(writer);
     }
 
     private static List<EntrySource> readSources(ByteReader reader) {

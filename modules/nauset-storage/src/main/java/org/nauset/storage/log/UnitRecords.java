@@ -10,11 +10,12 @@ import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.SplitRecord;
 import org.nauset.storage.file.StoredRecord;
 
-/** The body of a unit record: the round, which a scan reads without hashing the header, the unit and its parent hints. */
+/** The body of a unit record: the round, which a scan reads without hashing the header, the unit, its parent hints
+ * and, unless it is 0, the epoch. */
 public final class UnitRecords {
     private UnitRecords() {}
 
-    public static long appendUnit(LogWriter log, Unit unit, List<UnitReference> parentHints) {
+    public static long appendUnit(LogWriter log, Unit unit, List<UnitReference> parentHints, int epoch) {
         Bytes payload = unit.payload();
         // The backlog counts only the payload's length, so the payload must not retain a much larger frame.
         boolean needsCopy = payload.getArray().length > 2 * payload.getLength();
@@ -24,7 +25,12 @@ public final class UnitRecords {
                 writer -> unit.writePayloadPrefix(
                         writer.writeLong(unit.getHeader().round())),
                 needsCopy ? Bytes.wrap(payload.toByteArray()) : payload,
-                writer -> writer.writeList(parentHints, UnitReference::write)));
+                writer -> {
+                    writer.writeList(parentHints, UnitReference::write);
+                    if (epoch > 0) {
+                        writer.writeInt(epoch);
+                    }
+                }));
     }
 
     public static long readRound(StoredRecord record) {
@@ -37,7 +43,8 @@ public final class UnitRecords {
             return new LoggedUnit(
                     record.location(),
                     Unit.read(reader),
-                    reader.readList("parentHintCount", Integer.MAX_VALUE, UnitReference::read));
+                    reader.readList("parentHintCount", Integer.MAX_VALUE, UnitReference::read),
+                    reader.getRemainingBytes() == 0 ? 0 : reader.readInt());
         });
     }
 }

@@ -14,6 +14,7 @@ import org.nauset.consensus.ConsensusCore;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.ValidatorKeys;
+import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
@@ -194,7 +195,13 @@ final class ValidatorAssembly {
         ValidatorCredentials credentials = config.credentials();
         ValidatorKeys keys = new ValidatorKeys(
                 credentials.validatorKey(), credentials.beaconShareKey(), credentials.checkpointShareKey());
-        return new ConsensusCore(cluster, extensions.decorateSettings(settings), extensions.decorateKeys(keys), ports);
+        return new ConsensusCore(
+                cluster,
+                extensions.decorateSettings(settings),
+                extensions.decorateKeys(keys),
+                ports,
+                new Ledger(cluster),
+                _ -> null);
     }
 
     private ApiServer createApiServer(ApiContext context) {

@@ -44,7 +44,7 @@ public final class LedgerChecker {
     public LedgerChecker(SimulationContext context, ClusterContext clusterContext) {
         this.context = context;
         this.clusterContext = clusterContext;
-        clusterContext.getGenesis().initialClients().forEach(identity -> addClient(identity, true));
+        clusterContext.getClusterGenesis().initialClients().forEach(identity -> addClient(identity, true));
     }
 
     /** Returns the model of identity, which starts as not enrolled unless the genesis lists it. */
@@ -105,7 +105,7 @@ public final class LedgerChecker {
     /** Checks that the block's content is what its header commits to. */
     static void checkBlockContent(CertifiedBlock block) {
         try {
-            CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), block.entries());
+            CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), block.records(), block.entries());
         } catch (MalformedException exception) {
             throw new InvariantViolation("valid_block", exception.toString(), exception);
         }

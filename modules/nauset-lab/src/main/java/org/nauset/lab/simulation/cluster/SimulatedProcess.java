@@ -12,6 +12,7 @@ import org.nauset.consensus.ConsensusCore;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.BlockArchive;
@@ -155,7 +156,13 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
             keys = adversary.decorateKeys(keys);
             ports = adversary.decoratePorts(ports);
         }
-        ConsensusCore core = new ConsensusCore(cluster.keys.clusterContext(), settings, keys, ports);
+        ConsensusCore core = new ConsensusCore(
+                cluster.keys.clusterContext(),
+                settings,
+                keys,
+                ports,
+                new Ledger(cluster.keys.clusterContext()),
+                _ -> null);
         components = new Components(core, store);
         core.start();
         monitor.recordStart(core.getStatus());

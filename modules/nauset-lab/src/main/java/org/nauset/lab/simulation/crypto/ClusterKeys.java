@@ -21,6 +21,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  */
 public record ClusterKeys(
         SignatureSuite suite,
+        Genesis genesis,
         ClusterContext clusterContext,
         List<ValidatorKeys> validatorKeys,
         List<SigningKey> memberKeys,
@@ -73,10 +74,15 @@ public record ClusterKeys(
                 Bytes.wrap(checkpoint.groupPublicKey()),
                 gateways);
         return new ClusterKeys(
-                suite, new ClusterContext(genesis, suite.createSchemes()), validatorKeys, memberKeys, gatewayKeys);
+                suite,
+                genesis,
+                new ClusterContext(genesis, suite.createSchemes()),
+                validatorKeys,
+                memberKeys,
+                gatewayKeys);
     }
 
     public Genesis getGenesis() {
-        return clusterContext.getGenesis();
+        return genesis;
     }
 }

@@ -71,7 +71,7 @@ public final class SimulatedNetwork {
         this.verifier = new MessageVerifier(clusterContext);
         this.delayModel = delayModel;
         this.isHonest = isHonest;
-        validatorCount = clusterContext.getGenesis().getValidatorCount();
+        validatorCount = clusterContext.getValidatorCount();
         links = new Link[validatorCount][validatorCount];
         endpoints = new NetworkEndpoint[validatorCount];
         peerVersions = new PeerVersion[validatorCount];

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
@@ -297,7 +298,9 @@ class AlertDurabilityTest {
                 cluster.keys.clusterContext(),
                 CoreSettings.createDefaults(0, 0),
                 cluster.keys.validatorKeys().getFirst(),
-                ports);
+                ports,
+                new Ledger(cluster.keys.clusterContext()),
+                _ -> null);
         core.start();
         return core;
     }

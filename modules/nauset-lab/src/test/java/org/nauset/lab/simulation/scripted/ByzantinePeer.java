@@ -90,7 +90,7 @@ final class ByzantinePeer implements NetworkEndpoint {
                 List.of(),
                 UnitPayload.computeDigest(payload),
                 Bytes.wrap(keys.beaconShareKey().sign(UnitHeader.createBeaconMessage(context, round))));
-        header.checkStructure(cluster.keys.getGenesis());
+        header.checkStructure(cluster.keys.clusterContext().getCommittee());
         return new UnitMessage(digests, new Unit(SignedHeader.sign(context, keys.validatorKey(), header), payload));
     }
 }

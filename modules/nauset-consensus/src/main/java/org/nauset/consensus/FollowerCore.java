@@ -1,0 +1,161 @@
+package org.nauset.consensus;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.ReplicatedState;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.context.PeerOutbox;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.dag.PendingUnits;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.ledger.Ledger;
+import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.SnapshotReply;
+import org.nauset.consensus.message.StoredHeights;
+import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.MaintenanceStatus;
+import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.consensus.recovery.SigningState;
+import org.nauset.consensus.sync.HeldUnits;
+import org.nauset.consensus.sync.HistoryReports;
+import org.nauset.consensus.sync.PeerHeights;
+import org.nauset.consensus.sync.Synchronizer;
+import org.nauset.consensus.verification.EnvelopeVerification;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.ForkProof;
+import org.nauset.protocol.unit.UnitReference;
+
+/** The core of a validator that does not vote in its epoch. It downloads blocks from the committee, and signs nothing. */
+public final class FollowerCore implements EpochCore {
+    private final CoreContext context;
+    private final ReplicatedState state;
+    private final UnitGraph graph;
+    private final BlockChain chain;
+    private final SigningState signing;
+    private final PeerHeights peerHeights;
+    private final HistoryReports historyReports;
+    private final Synchronizer synchronizer;
+
+    public FollowerCore(ClusterContext cluster, CoreSettings settings, CorePorts ports, Ledger ledger) {
+        context = new CoreContext(cluster, settings, null, ports, new PeerOutbox(ports.network(), ports.clock()));
+        Committee committee = cluster.getCommittee();
+        state = new ReplicatedState(cluster.getEpoch(), ledger);
+        // The DAG stays empty.
+        graph = new UnitGraph(committee, state.getHistory(), ports.store(), 0);
+        EnvelopeVerification verification =
+                new EnvelopeVerification(committee, settings, graph, ledger.getRegistry(), context.outbox(), ports);
+        chain = new BlockChain(context, state, graph, verification, new BitSet(), new ChainListener());
+        signing = new SigningState(ports.store());
+        peerHeights = new PeerHeights(context);
+        historyReports = new HistoryReports(context);
+        synchronizer = new Synchronizer(
+                context,
+                chain,
+                peerHeights,
+                historyReports,
+                new HeldUnits(committee, graph, new PendingUnits(committee, 0), verification::isAttested));
+    }
+
+    @Override
+    public void start() {
+        chain.replayStore();
+        synchronizer.start();
+    }
+
+    @Override
+    public void handlePeerConnected(int peer) {
+        historyReports.handlePeerConnected(peer);
+    }
+
+    @Override
+    public void handleMessage(int peer, VerifiedMessage verified) {
+        switch (verified.getMessage()) {
+            case PeerStatus status -> peerHeights.recordStatus(peer, status);
+            case StoredHeights report -> historyReports.handleReport(peer, report);
+            case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
+            case SnapshotReply reply -> synchronizer.handleSnapshotReply(peer, reply);
+            default -> {}
+        }
+    }
+
+    @Override
+    public long runStep() {
+        ValidatorStore store = context.ports().store();
+        store.setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
+        store.runMaintenance(context.getNowMillis());
+        long deadlineMillis = synchronizer.runStep();
+        context.outbox().flushIfDue();
+        return Math.min(deadlineMillis, context.outbox().getDeadlineMillis());
+    }
+
+    @Override
+    public void stop() {}
+
+    @Override
+    public BlockChain getChain() {
+        return chain;
+    }
+
+    @Override
+    public SigningState getSigningState() {
+        return signing;
+    }
+
+    @Override
+    public List<ForkProof> listForkProofs() {
+        return List.of();
+    }
+
+    @Override
+    public CoreStatus getStatus() {
+        List<Long> zeros = Collections.nCopies(context.getValidatorCount(), 0L);
+        return new CoreStatus(
+                CoreStatus.Phase.CATCHING_UP,
+                signing.getLastRound(),
+                chain.getCertifiedHeight(),
+                chain.getDecidedHeight(),
+                chain.getCertifiedHeight(),
+                chain.getNextPosition(),
+                peerHeights.getClusterHeight(),
+                synchronizer.getBackfillStatus(),
+                new MaintenanceStatus(
+                        false,
+                        true,
+                        null,
+                        "this validator does not vote, so it cannot tell which blocks its peers store"),
+                context.getNowMillis() - chain.getCertifiedMillis(),
+                zeros,
+                List.of(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                zeros);
+    }
+
+    private final class ChainListener implements BlockChain.Listener {
+        @Override
+        public void handleExecutedUnit(UnitReference unit) {}
+
+        @Override
+        public void handleCertifiedBlock(CertifiedBlock block, Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes) {
+            context.ports().blockListener().handleCertifiedBlock(block);
+        }
+
+        @Override
+        public void handleCertifiedHeight(long height) {
+            graph.advanceFloor(height);
+            state.getHistory().pruneBelow(graph.getFloor());
+        }
+    }
+}

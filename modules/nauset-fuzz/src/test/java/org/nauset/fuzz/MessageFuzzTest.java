@@ -14,6 +14,7 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.SampleMessages;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Receipt;
@@ -96,7 +97,7 @@ class MessageFuzzTest {
             if (token != null) {
                 token.verifySignature(
                         SampleValues.CONTEXT,
-                        0,
+                        new TokenAudience(0, Bytes.EMPTY),
                         Ed25519Keys.decodeVerifyingKey(
                                 token.caller().publicKey().toByteArray()));
             }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
@@ -69,7 +70,7 @@ class WireVectorsTest {
                 context,
                 gateway,
                 gatewayKey,
-                vectors.at("/token/validator_index").asInt());
+                new TokenAudience(vectors.at("/token/validator_index").asInt(), Bytes.EMPTY));
         assertThat(Bytes.wrap(token.encode())).isEqualTo(getBytes("/token/encoded"));
         Envelope envelope = Envelope.sign(
                 context,
@@ -87,7 +88,8 @@ class WireVectorsTest {
         X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
                 .generateCertificate(
                         new ByteArrayInputStream(getBytes("/tls/certificate").toByteArray()));
-        ValidatorTrustManager.createForAnyValidator(genesis, context)
+        ValidatorTrustManager.createForAnyValidator(
+                        context, index -> List.of(genesis.members().get(index).validatorPublicKey()))
                 .checkServerTrusted(new X509Certificate[] {certificate}, "UNKNOWN");
         assertThat(ValidatorTrustManager.getValidatorIndex(certificate))
                 .isEqualTo(vectors.at("/tls/validator_index").asInt());

@@ -28,6 +28,7 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
@@ -420,7 +421,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     && (caller.role() == CallerRole.MEMBER
                             || ledger.findClient(caller.toIdentity().computeId()) != null);
             VerifyingKey key = Ed25519Keys.decodeVerifyingKey(caller.publicKey().toByteArray());
-            if (isEnrolled && token.verifySignature(cluster.getSigningContext(), validatorIndex, key)) {
+            if (isEnrolled
+                    && token.verifySignature(
+                            cluster.getSigningContext(), new TokenAudience(validatorIndex, Bytes.EMPTY), key)) {
                 return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
             }
             ApiError error =

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nauset.fuzz.FuzzSupport;
@@ -14,8 +15,11 @@ import org.nauset.protocol.encoding.SampleValues;
 
 /** The input is a certificate as a stranger presents it in a handshake. */
 class EndorsementFuzzTest {
-    private static final ValidatorTrustManager TRUST_MANAGER =
-            ValidatorTrustManager.createForAnyValidator(SampleValues.GENESIS, SampleValues.CONTEXT);
+    private static final ValidatorTrustManager TRUST_MANAGER = ValidatorTrustManager.createForAnyValidator(
+            SampleValues.CONTEXT,
+            index -> index < SampleValues.GENESIS.getValidatorCount()
+                    ? List.of(SampleValues.GENESIS.members().get(index).validatorPublicKey())
+                    : List.of());
 
     @MethodSource("listCertificates")
     @FuzzTest

@@ -19,8 +19,9 @@ public record AuthenticationToken(Caller caller, Bytes signature) {
     public static final Metadata.Key<byte[]> METADATA_KEY =
             Metadata.Key.of("nauset-token-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
-    public static AuthenticationToken sign(SigningContext context, Caller caller, SigningKey key, int validatorIndex) {
-        return new AuthenticationToken(caller, Bytes.wrap(key.sign(createMessage(context, caller, validatorIndex))));
+    public static AuthenticationToken sign(
+            SigningContext context, Caller caller, SigningKey key, TokenAudience audience) {
+        return new AuthenticationToken(caller, Bytes.wrap(key.sign(createMessage(context, caller, audience))));
     }
 
     /** @throws MalformedException if encoded is not exactly one token */
@@ -39,18 +40,19 @@ public record AuthenticationToken(Caller caller, Bytes signature) {
     }
 
     /**
-     * @param validatorIndex the verifier's own index
+     * @param audience the verifier itself
      * @param key the caller's key as the client registry or the genesis holds it
      */
-    public boolean verifySignature(SigningContext context, int validatorIndex, VerifyingKey key) {
-        return key.verify(createMessage(context, caller, validatorIndex), signature.toByteArray());
+    public boolean verifySignature(SigningContext context, TokenAudience audience, VerifyingKey key) {
+        return key.verify(createMessage(context, caller, audience), signature.toByteArray());
     }
 
-    private static byte[] createMessage(SigningContext context, Caller caller, int validatorIndex) {
+    private static byte[] createMessage(SigningContext context, Caller caller, TokenAudience audience) {
         return context.createMessage(
                 Domain.CLIENT_AUTHENTICATION,
                 caller.write(new ByteWriter())
-                        .writeUnsignedShort(validatorIndex)
+                        .writeUnsignedShort(audience.validatorIndex())
+                        .writeFixedBytes(audience.coveredKey())
                         .toBytes());
     }
 }

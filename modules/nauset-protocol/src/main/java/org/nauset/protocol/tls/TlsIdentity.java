@@ -1,5 +1,6 @@
 package org.nauset.protocol.tls;
 
+import io.grpc.util.AdvancedTlsX509KeyManager;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -10,7 +11,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -18,13 +18,12 @@ import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Date;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.X509ExtendedKeyManager;
-import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -33,7 +32,6 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.nauset.protocol.crypto.SigningKey;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.TextFiles;
@@ -43,6 +41,9 @@ import org.nauset.protocol.file.TextFiles;
  * certificate, so the TLS key can be rotated without a change of the genesis file.
  */
 public final class TlsIdentity {
+    /** Bounds the signature checks that one handshake causes. */
+    public static final int MAX_VALIDATOR_KEY_COUNT = 4;
+
     private static final String PRIVATE_KEY_LABEL = "PRIVATE KEY";
     private static final String CERTIFICATE_LABEL = "CERTIFICATE";
     private static final int MAX_FILE_SIZE_BYTES = 16 << 10;
@@ -59,18 +60,23 @@ public final class TlsIdentity {
 
     /** Generates a new TLS key and endorses it with {@code validatorKey}. */
     public static TlsIdentity generate(SigningContext context, int validatorIndex, SigningKey validatorKey) {
+        return generate(context, validatorIndex, List.of(validatorKey));
+    }
+
+    /** Generates a new TLS key and endorses it with each of {@code validatorKeys}. Release 0.1.0 checks only the first. */
+    public static TlsIdentity generate(SigningContext context, int validatorIndex, List<SigningKey> validatorKeys) {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keyPair = generator.generateKeyPair();
-            byte[] message = Endorsement.createMessage(context, validatorIndex, keyPair.getPublic());
-            Endorsement endorsement = new Endorsement(validatorIndex, Bytes.wrap(validatorKey.sign(message)));
+            Endorsement endorsement = Endorsement.sign(context, validatorIndex, keyPair.getPublic(), validatorKeys);
             String serverName = getServerName(validatorIndex);
             X500Name subject = new X500Name("CN=" + serverName);
-            byte[] encodedCertificate = new JcaX509v3CertificateBuilder(
+            X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                             subject,
                             new BigInteger(
-                                    1, endorsement.signature().slice(0, 16).toByteArray()),
+                                    1,
+                                    endorsement.signatures().get(0).slice(0, 16).toByteArray()),
                             Date.from(Instant.EPOCH),
                             Date.from(NOT_AFTER),
                             subject,
@@ -78,10 +84,10 @@ public final class TlsIdentity {
                     .addExtension(
                             Extension.subjectAlternativeName,
                             false,
-                            new GeneralNames(new GeneralName(GeneralName.dNSName, serverName)))
-                    .addExtension(
-                            new ASN1ObjectIdentifier(Endorsement.EXTENSION_OID), false, endorsement.encodeExtension())
-                    .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate()))
+                            new GeneralNames(new GeneralName(GeneralName.dNSName, serverName)));
+            endorsement.addExtensions(builder);
+            byte[] encodedCertificate = builder.build(
+                            new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate()))
                     .getEncoded();
             return new TlsIdentity(keyPair.getPrivate(), decodeCertificate(encodedCertificate));
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
@@ -125,19 +131,15 @@ public final class TlsIdentity {
     }
 
     /** Returns a key manager that presents this identity, as a server or as a client. */
-    public X509ExtendedKeyManager createKeyManager() {
-        try {
-            // The store never leaves memory. JKS skips the password derivation that PKCS #12 would run at each start.
-            char[] password = new char[0];
-            KeyStore keyStore = KeyStore.getInstance("JKS");
-            keyStore.load(null, password);
-            keyStore.setKeyEntry("validator", privateKey, password, new X509Certificate[] {certificate});
-            KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            factory.init(keyStore, password);
-            return (X509ExtendedKeyManager) factory.getKeyManagers()[0];
-        } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalStateException("cannot create a TLS key manager", e);
-        }
+    public AdvancedTlsX509KeyManager createKeyManager() {
+        AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
+        updateKeyManager(keyManager);
+        return keyManager;
+    }
+
+    /** Makes keyManager present this identity in later handshakes. */
+    public void updateKeyManager(AdvancedTlsX509KeyManager keyManager) {
+        keyManager.updateIdentityCredentials(new X509Certificate[] {certificate}, privateKey);
     }
 
     private static byte[] readPemContent(PemReader reader, String expectedLabel) throws IOException {

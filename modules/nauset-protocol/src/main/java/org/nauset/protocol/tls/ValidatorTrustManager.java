@@ -5,12 +5,11 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
-import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.genesis.GenesisMember;
 
 /**
  * Trusts only a certificate whose public key a validator of this cluster has endorsed. The TLS handshake proves
@@ -19,26 +18,25 @@ import org.nauset.protocol.genesis.GenesisMember;
 public final class ValidatorTrustManager extends X509ExtendedTrustManager {
     private static final int ANY_VALIDATOR = -1;
 
-    private final List<GenesisMember> members;
     private final SigningContext context;
+    private final IntFunction<List<Bytes>> validatorKeys;
     private final int expectedIndex;
 
-    private ValidatorTrustManager(Genesis genesis, SigningContext context, int expectedIndex) {
-        this.members = genesis.members();
+    private ValidatorTrustManager(SigningContext context, IntFunction<List<Bytes>> validatorKeys, int expectedIndex) {
         this.context = context;
+        this.validatorKeys = validatorKeys;
         this.expectedIndex = expectedIndex;
     }
 
-    public static ValidatorTrustManager createForAnyValidator(Genesis genesis, SigningContext context) {
-        return new ValidatorTrustManager(genesis, context, ANY_VALIDATOR);
+    /** @param validatorKeys by member index, the public keys that may endorse a certificate now; thread-safe */
+    public static ValidatorTrustManager createForAnyValidator(
+            SigningContext context, IntFunction<List<Bytes>> validatorKeys) {
+        return new ValidatorTrustManager(context, validatorKeys, ANY_VALIDATOR);
     }
 
-    public static ValidatorTrustManager createForValidator(Genesis genesis, SigningContext context, int expectedIndex) {
-        if (expectedIndex < 0 || expectedIndex >= genesis.getValidatorCount()) {
-            throw new IllegalArgumentException(
-                    "expectedIndex=%s; expected 0 to %s".formatted(expectedIndex, genesis.getValidatorCount() - 1));
-        }
-        return new ValidatorTrustManager(genesis, context, expectedIndex);
+    public static ValidatorTrustManager createForValidator(
+            SigningContext context, int expectedIndex, Bytes validatorPublicKey) {
+        return new ValidatorTrustManager(context, index -> List.of(validatorPublicKey), expectedIndex);
     }
 
     /**
@@ -55,26 +53,27 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
         }
     }
 
-    /** Checks the endorsement of one certificate; a validator also applies it to its own at start-up. */
-    public void checkCertificate(X509Certificate certificate) throws CertificateException {
+    /** Returns the first of the validator's public keys that endorses certificate. */
+    public Bytes checkCertificate(X509Certificate certificate) throws CertificateException {
         Endorsement endorsement = Endorsement.readFrom(certificate);
         int validatorIndex = endorsement.validatorIndex();
-        if (validatorIndex >= members.size()) {
-            throw new CertificateException("the certificate has validatorIndex=%s; expected below validatorCount=%s"
-                    .formatted(validatorIndex, members.size()));
-        }
         if (expectedIndex != ANY_VALIDATOR && validatorIndex != expectedIndex) {
             throw new CertificateException(
                     "the certificate has validatorIndex=%s; expected %s".formatted(validatorIndex, expectedIndex));
         }
-        byte[] message = Endorsement.createMessage(context, validatorIndex, certificate.getPublicKey());
-        byte[] validatorKey = members.get(validatorIndex).validatorPublicKey().toByteArray();
-        if (!Ed25519Keys.decodeVerifyingKey(validatorKey)
-                .verify(message, endorsement.signature().toByteArray())) {
+        List<Bytes> publicKeys = validatorKeys.apply(validatorIndex);
+        if (publicKeys.isEmpty()) {
             throw new CertificateException(
-                    "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; it may have been made for another cluster's genesis file, or the genesis file was edited"
-                            .formatted(validatorIndex, context.clusterId()));
+                    "the certificate has validatorIndex=%s; expected the index of a member".formatted(validatorIndex));
         }
+        for (Bytes publicKey : publicKeys) {
+            if (endorsement.isSignedBy(context, certificate.getPublicKey(), publicKey)) {
+                return publicKey;
+            }
+        }
+        throw new CertificateException(
+                "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; its validator key may have been replaced, it may have been made for another cluster's genesis file, or the genesis file was edited"
+                        .formatted(validatorIndex, context.clusterId()));
     }
 
     @Override

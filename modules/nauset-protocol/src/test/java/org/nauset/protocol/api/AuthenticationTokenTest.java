@@ -18,19 +18,25 @@ class AuthenticationTokenTest {
     private final SigningKey key = Ed25519Keys.createSigningKey(new byte[32]);
     private final VerifyingKey publicKey = Ed25519Keys.decodeVerifyingKey(key.getPublicKey());
     private final Caller caller = new Caller(CallerRole.GATEWAY, 1, Bytes.wrap(key.getPublicKey()));
-    private final byte[] encoded =
-            AuthenticationToken.sign(context, caller, key, 3).encode();
+    private final byte[] encoded = AuthenticationToken.sign(context, caller, key, new TokenAudience(3, Bytes.EMPTY))
+            .encode();
 
     @Test
     void isValidForOneValidatorClusterAndRole() {
         AuthenticationToken token = AuthenticationToken.decode(encoded);
         assertThat(token.caller()).isEqualTo(caller);
-        assertThat(token.verifySignature(context, 3, publicKey)).isTrue();
-        assertThat(token.verifySignature(context, 2, publicKey)).isFalse();
-        assertThat(token.verifySignature(new SigningContext(new Digest(0, 0, 0, 1), 0), 3, publicKey))
+        assertThat(token.verifySignature(context, new TokenAudience(3, Bytes.EMPTY), publicKey))
+                .isTrue();
+        assertThat(token.verifySignature(context, new TokenAudience(2, Bytes.EMPTY), publicKey))
+                .isFalse();
+        assertThat(token.verifySignature(
+                        new SigningContext(new Digest(0, 0, 0, 1), 0), new TokenAudience(3, Bytes.EMPTY), publicKey))
+                .isFalse();
+        assertThat(token.verifySignature(context, new TokenAudience(3, caller.publicKey()), publicKey))
                 .isFalse();
         encoded[0] = 1;
-        assertThat(AuthenticationToken.decode(encoded).verifySignature(context, 3, publicKey))
+        assertThat(AuthenticationToken.decode(encoded)
+                        .verifySignature(context, new TokenAudience(3, Bytes.EMPTY), publicKey))
                 .isFalse();
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -98,7 +99,7 @@ public final class SampleValues {
                         random.nextInt(4),
                         Bytes.wrap(GATEWAY_KEY.getPublicKey())),
                 GATEWAY_KEY,
-                0);
+                new TokenAudience(0, Bytes.EMPTY));
     }
 
     public Envelope createEnvelope() {

@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.KeyManager;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -26,8 +30,8 @@ import org.nauset.protocol.genesis.DealtCluster;
 class ValidatorTrustManagerTest {
     private final DealtCluster cluster = DealtCluster.dealLocalCluster(4, 0, new Random(1));
     private final SigningContext context = cluster.genesis().computeSigningContext();
-    private final ValidatorTrustManager anyValidator =
-            ValidatorTrustManager.createForAnyValidator(cluster.genesis(), context);
+    private final ValidatorTrustManager anyValidator = ValidatorTrustManager.createForAnyValidator(
+            context, index -> index < 4 ? List.of(getPublicKey(index)) : List.of());
 
     @Test
     @Timeout(60)
@@ -36,8 +40,7 @@ class ValidatorTrustManagerTest {
         generateIdentity(context, 1, 1).write(file);
         SSLContext serverContext = createSslContext(TlsIdentity.read(file), anyValidator);
         SSLContext clientContext = createSslContext(
-                generateIdentity(context, 2, 2),
-                ValidatorTrustManager.createForValidator(cluster.genesis(), context, 1));
+                generateIdentity(context, 2, 2), ValidatorTrustManager.createForValidator(context, 1, getPublicKey(1)));
         InetAddress loopback = InetAddress.getLoopbackAddress();
         try (SSLServerSocket listener =
                         (SSLServerSocket) serverContext.getServerSocketFactory().createServerSocket(0, 1, loopback);
@@ -54,7 +57,7 @@ class ValidatorTrustManagerTest {
 
     @Test
     void rejectsAnotherValidatorThanTheExpectedOne() {
-        assertThatThrownBy(() -> ValidatorTrustManager.createForValidator(cluster.genesis(), context, 1)
+        assertThatThrownBy(() -> ValidatorTrustManager.createForValidator(context, 1, getPublicKey(1))
                         .checkCertificate(generateIdentity(context, 2, 2).getCertificate()))
                 .hasMessageContaining("validatorIndex=2; expected 1");
     }
@@ -79,9 +82,32 @@ class ValidatorTrustManagerTest {
         assertThatThrownBy(() -> TlsIdentity.read(file)).hasMessageContainingAll("tls.pem", "PRIVATE KEY");
     }
 
+    @Test
+    void acceptsEachEndorsingKeyAndNoOther() throws Exception {
+        X509Certificate certificate =
+                TlsIdentity.generate(context, 1, List.of(getKey(1), getKey(2))).getCertificate();
+        for (int keyIndex : List.of(1, 2)) {
+            assertThat(ValidatorTrustManager.createForAnyValidator(
+                                    context, index -> List.of(getPublicKey(3), getPublicKey(keyIndex), getPublicKey(1)))
+                            .checkCertificate(certificate))
+                    .isEqualTo(getPublicKey(keyIndex));
+        }
+        assertThatThrownBy(() -> ValidatorTrustManager.createForValidator(context, 1, getPublicKey(3))
+                        .checkCertificate(certificate))
+                .hasMessageContaining("not endorsed");
+    }
+
+    private Bytes getPublicKey(int validatorIndex) {
+        return cluster.genesis().members().get(validatorIndex).validatorPublicKey();
+    }
+
+    private SigningKey getKey(int validatorIndex) {
+        return Ed25519Keys.createSigningKey(
+                cluster.memberSecrets().get(validatorIndex).validatorSeed().toByteArray());
+    }
+
     private TlsIdentity generateIdentity(SigningContext signingContext, int claimedIndex, int signerIndex) {
-        byte[] seed = cluster.memberSecrets().get(signerIndex).validatorSeed().toByteArray();
-        return TlsIdentity.generate(signingContext, claimedIndex, Ed25519Keys.createSigningKey(seed));
+        return TlsIdentity.generate(signingContext, claimedIndex, getKey(signerIndex));
     }
 
     private static SSLContext createSslContext(TlsIdentity identity, TrustManager trustManager)

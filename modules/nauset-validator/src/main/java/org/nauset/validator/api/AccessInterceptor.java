@@ -16,8 +16,10 @@ import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.VerifyingKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.GenesisMember;
@@ -98,7 +100,8 @@ final class AccessInterceptor implements ServerInterceptor {
         if (!connection.hasVerifiedToken(token)) {
             // The signature comes first, so that only the key's holder learns whether it is enrolled.
             VerifyingKey key = Ed25519Keys.decodeVerifyingKey(caller.publicKey().toByteArray());
-            if (!token.verifySignature(context.signingContext(), context.validatorIndex(), key)) {
+            if (!token.verifySignature(
+                    context.signingContext(), new TokenAudience(context.validatorIndex(), Bytes.EMPTY), key)) {
                 connection.recordBadSignature();
                 throw new RefusalException(
                         ErrorCode.BAD_SIGNATURE,

@@ -95,7 +95,10 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
     private TlsIdentity loadTlsIdentity(Genesis genesis, int validatorIndex) {
         TlsIdentity identity = TlsIdentity.read(tlsIdentityFile);
         try {
-            ValidatorTrustManager.createForValidator(genesis, genesis.computeSigningContext(), validatorIndex)
+            ValidatorTrustManager.createForValidator(
+                            genesis.computeSigningContext(),
+                            validatorIndex,
+                            genesis.members().get(validatorIndex).validatorPublicKey())
                     .checkCertificate(identity.getCertificate());
         } catch (CertificateException exception) {
             throw new ConfigException(tlsIdentityFile, String.valueOf(exception.getMessage()), exception);

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -64,7 +65,12 @@ final class PeerConnector implements AutoCloseable {
         this.resolverExecutor = Executors.newCachedThreadPool(threadFactories.apply("resolver"));
         this.tls = new PeerTls(
                 settings.tlsIdentity(),
-                ValidatorTrustManager.createForAnyValidator(settings.genesis(), settings.signingContext()),
+                ValidatorTrustManager.createForAnyValidator(
+                        settings.signingContext(),
+                        index -> index < settings.genesis().getValidatorCount()
+                                ? List.of(
+                                        settings.genesis().members().get(index).validatorPublicKey())
+                                : List.of()),
                 handshakeExecutor);
         this.eventLoops = SocketTransport.createEventLoops(settings.threadCount(), threadFactories.apply("peer"));
     }

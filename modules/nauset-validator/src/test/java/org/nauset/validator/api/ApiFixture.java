@@ -37,6 +37,7 @@ import org.nauset.protocol.Polling;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
@@ -59,6 +60,8 @@ final class ApiFixture implements AutoCloseable {
     static final DealtCluster CLUSTER = DealtCluster.dealLocalCluster(4, 8, new Random(1));
     static final Genesis GENESIS = CLUSTER.genesis();
     static final SigningContext SIGNING_CONTEXT = GENESIS.computeSigningContext();
+    static final ValidatorTrustManager TRUST_MANAGER = ValidatorTrustManager.createForValidator(
+            SIGNING_CONTEXT, 0, GENESIS.members().getFirst().validatorPublicKey());
     static final int MAX_BUFFER_BYTES = 8 << 20;
     static final TestCaller READER = TestCaller.create(CallerRole.READER, 0, CLUSTER.getReaderSeed());
 
@@ -73,7 +76,8 @@ final class ApiFixture implements AutoCloseable {
         }
 
         byte[] createToken(int validatorIndex) {
-            return AuthenticationToken.sign(SIGNING_CONTEXT, caller, key, validatorIndex)
+            return AuthenticationToken.sign(
+                            SIGNING_CONTEXT, caller, key, new TokenAudience(validatorIndex, Bytes.EMPTY))
                     .encode();
         }
 
@@ -177,9 +181,8 @@ final class ApiFixture implements AutoCloseable {
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()))
                 .eventLoopGroup(eventLoops)
                 .channelType(NioSocketChannel.class)
-                .sslContext(GrpcSslContexts.forClient()
-                        .trustManager(ValidatorTrustManager.createForValidator(GENESIS, SIGNING_CONTEXT, 0))
-                        .build())
+                .sslContext(
+                        GrpcSslContexts.forClient().trustManager(TRUST_MANAGER).build())
                 .overrideAuthority(TlsIdentity.getServerName(0))
                 .flowControlWindow(1 << 20)
                 .disableRetry()

@@ -23,7 +23,6 @@ import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.grpc.WatchReceiptsRequest;
-import org.nauset.protocol.tls.ValidatorTrustManager;
 import org.nauset.validator.socket.KeyUpdates;
 
 /** Buffers and exceptions that gRPC, Netty and the executors leave to the application. */
@@ -97,8 +96,7 @@ final class ResourceFailureTest {
     @Test
     void closesAConnectionThatLeavesKeyUpdateRepliesUnread() throws Exception {
         SSLContext context = SSLContext.getInstance("TLSv1.3");
-        TrustManager trustManager =
-                ValidatorTrustManager.createForValidator(ApiFixture.GENESIS, ApiFixture.SIGNING_CONTEXT, 0);
+        TrustManager trustManager = ApiFixture.TRUST_MANAGER;
         context.init(null, new TrustManager[] {trustManager}, null);
         try (SSLSocket socket = (SSLSocket)
                 context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), fixture.server.getPort())) {

@@ -147,7 +147,9 @@ final class TransportCluster implements AutoCloseable {
         sslContext.init(
                 identity == null ? new KeyManager[0] : new KeyManager[] {identity.createKeyManager()},
                 new TrustManager[] {
-                    ValidatorTrustManager.createForAnyValidator(dealt.genesis(), context.getSigningContext())
+                    ValidatorTrustManager.createForAnyValidator(
+                            context.getSigningContext(),
+                            index -> List.of(Bytes.wrap(getValidatorKey(index).getPublicKey())))
                 },
                 null);
         return sslContext;

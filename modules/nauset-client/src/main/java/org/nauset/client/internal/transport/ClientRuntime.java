@@ -123,7 +123,10 @@ public final class ClientRuntime implements AutoCloseable {
         try {
             SslContext context = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
-                    .trustManager(ValidatorTrustManager.createForValidator(genesis, signingContext, validatorIndex))
+                    .trustManager(ValidatorTrustManager.createForValidator(
+                            signingContext,
+                            validatorIndex,
+                            genesis.members().get(validatorIndex).validatorPublicKey()))
                     .build();
             // Independent clients share this object, and must not resume one another's sessions.
             ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);

@@ -73,7 +73,8 @@ public final class ValidatorJvm {
                 "-XX:ActiveProcessorCount=" + Math.max(MIN_PROCESSOR_COUNT, processorCount),
                 "-Xmx" + heapMebibytes + "m",
                 // On a shared machine, low-priority threads would yield to every other process.
-                "-XX:ThreadPriorityPolicy=0");
+                "-XX:ThreadPriorityPolicy=0",
+                "-Dnauset.optimizingCompilerNice=0");
     }
 
     /**

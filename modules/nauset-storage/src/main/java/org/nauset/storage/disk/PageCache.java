@@ -3,10 +3,10 @@ package org.nauset.storage.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.nauset.storage.disk.LinuxFunctions.findFunction;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -32,11 +32,5 @@ final class PageCache {
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call posix_fadvise for path=" + path, failure);
         }
-    }
-
-    @SuppressWarnings("restricted") // Every launcher passes --enable-native-access.
-    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 }

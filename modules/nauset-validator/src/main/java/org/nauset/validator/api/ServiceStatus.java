@@ -32,6 +32,9 @@ public record ServiceStatus(
 
     private static final int RETRY_DELAY_MILLIS = 1_000;
 
+    /** When a whole cluster starts, that phase lasts under a second, and gateways have no other validator to use. */
+    private static final int STARTING_RETRY_DELAY_MILLIS = 250;
+
     static ApiError createUnavailableError(String message) {
         return ApiErrors.createError(ErrorCode.UNAVAILABLE, message, RETRY_DELAY_MILLIS);
     }
@@ -44,8 +47,11 @@ public record ServiceStatus(
 
     private @Nullable ApiError findStalenessError(long checkpointTimeoutMillis) {
         if (core.phase() != CoreStatus.Phase.ACTIVE) {
-            return createUnavailableError("phase=" + core.phase() + " at certifiedHeight=" + core.certifiedHeight()
-                    + ", clusterHeight=" + core.clusterHeight() + "; expected ACTIVE");
+            return ApiErrors.createError(
+                    ErrorCode.UNAVAILABLE,
+                    "phase=" + core.phase() + " at certifiedHeight=" + core.certifiedHeight() + ", clusterHeight="
+                            + core.clusterHeight() + "; expected ACTIVE",
+                    core.phase() == CoreStatus.Phase.STARTING ? STARTING_RETRY_DELAY_MILLIS : RETRY_DELAY_MILLIS);
         }
         if (core.millisSinceCheckpoint() > checkpointTimeoutMillis) {
             return createUnavailableError(

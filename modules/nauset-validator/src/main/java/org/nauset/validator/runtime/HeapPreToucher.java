@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.regex.Pattern;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
+import org.nauset.storage.disk.LinuxFunctions;
 
 /**
  * Makes the pages resident into which G1 will copy next. On a virtual host, their first use would otherwise take most of
@@ -28,6 +28,9 @@ final class HeapPreToucher {
 
     /** One huge page. A call holds the process's memory map lock, so it must be short. */
     private static final long CHUNK_BYTES = 2 << 20;
+
+    /** The first pass takes up to 2 s of CPU time, which a cold validator needs for its gateways' backlog. */
+    private static final Duration START_DELAY = Duration.ofSeconds(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int MADV_POPULATE_WRITE = 23;
@@ -50,7 +53,7 @@ final class HeapPreToucher {
 
     /** The thread runs until the process ends. It does nothing except on Linux with G1. */
     static void startThread() {
-        if ("Linux".equals(System.getProperty("os.name"))) {
+        if (LinuxFunctions.IS_AVAILABLE) {
             Thread.ofPlatform().name("nauset-heap").daemon().start(HeapPreToucher::followHeapUsage);
         }
     }
@@ -65,7 +68,8 @@ final class HeapPreToucher {
         String youngBytes = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxNewSize")
                 .getValue();
-        MethodHandle madvise = findMadvise();
+        MethodHandle madvise =
+                LinuxFunctions.findFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
         return new HeapPreToucher(
                 Long.parseLong(range.group(1), 16),
                 Long.parseLong(range.group(2), 16),
@@ -90,6 +94,7 @@ final class HeapPreToucher {
 
     private static void followHeapUsage() {
         try {
+            Thread.sleep(START_DELAY);
             HeapPreToucher toucher = createForThisJvm();
             if (toucher == null) {
                 return;
@@ -119,13 +124,5 @@ final class HeapPreToucher {
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call madvise for address=" + Long.toHexString(address), failure);
         }
-    }
-
-    @SuppressWarnings("restricted") // Every launcher passes --enable-native-access.
-    private static MethodHandle findMadvise() {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("madvise"),
-                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     }
 }

@@ -15,8 +15,8 @@ final class ThreadPools {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     /** Every block waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
-    private static final Set<String> BLOCK_POOL_NAMES =
-            Set.of("consensus", "peer", "critical", "verification", "store-write", "store-sync");
+    private static final Set<String> BLOCK_POOL_NAMES = Set.of(
+            "consensus", "peer", "handshake", "resolver", "critical", "verification", "store-write", "store-sync");
 
     private final Consumer<Throwable> onFailure;
 
@@ -31,10 +31,18 @@ final class ThreadPools {
             // Netty caches buffers per thread only on threads of this class.
             Thread thread = new FastThreadLocalThread(task, "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
             thread.setDaemon(true);
-            thread.setPriority(BLOCK_POOL_NAMES.contains(poolName) ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY);
+            thread.setPriority(getPriority(poolName));
             thread.setUncaughtExceptionHandler((ignored, failure) -> onFailure.accept(failure));
             return thread;
         };
+    }
+
+    /** validator.options maps the two low priorities to nice values. */
+    private static int getPriority(String poolName) {
+        if (BLOCK_POOL_NAMES.contains(poolName)) {
+            return Thread.NORM_PRIORITY;
+        }
+        return poolName.equals("client") ? Thread.MIN_PRIORITY + 1 : Thread.MIN_PRIORITY;
     }
 
     /** The queue is unbounded, so the caller bounds its open tasks. Tasks submitted after a shutdown are discarded. */

@@ -50,6 +50,7 @@ import org.nauset.consensus.message.Pong;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.RelaySubscription;
+import org.nauset.consensus.message.ResharingMessage;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.StoredHeights;
@@ -256,6 +257,7 @@ public final class ConsensusCore implements EpochCore {
             case Alert alert -> alertSigner.handleAlert(peer, alert);
             case AlertShare share -> alertSender.handleShare(peer, share);
             case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
+            case ResharingMessage _ -> {}
             case BlockRequest request -> syncServer.handleBlockRequest(peer, request);
             case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
             case StoredHeights report -> historyReports.handleReport(peer, report);

@@ -15,9 +15,10 @@ import org.nauset.cli.ceremony.dkg.DealerStatus;
 import org.nauset.cli.ceremony.dkg.Dealing;
 import org.nauset.cli.ceremony.dkg.DocumentKind;
 import org.nauset.cli.ceremony.dkg.MemberKeys;
-import org.nauset.cli.ceremony.dkg.SharePair;
 import org.nauset.cli.ceremony.dkg.VerifiedDealing;
+import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.SecretPolynomial;
+import org.nauset.protocol.crypto.SharePair;
 
 /** Of seven members, 5 and 6 collude, and 6 deals last. */
 class DegenerateShareTest {
@@ -73,10 +74,14 @@ class DegenerateShareTest {
     /** The beacon polynomial is (x - 6)(x - 7) plus the line through the shares of members 5 and 6. */
     private void publishLastDealing(BigInteger colluderShare, BigInteger ownShare) {
         BigInteger slope = ownShare.subtract(colluderShare);
-        SecretPolynomial beacon = new SecretPolynomial(List.of(
-                BigInteger.ONE,
-                slope.subtract(BigInteger.valueOf(13)),
-                colluderShare.subtract(slope.multiply(BigInteger.valueOf(6))).add(BigInteger.valueOf(42))));
+        SecretPolynomial beacon = new SecretPolynomial(
+                BlsKeys.GROUP_ORDER,
+                List.of(
+                        BigInteger.ONE,
+                        slope.subtract(BigInteger.valueOf(13)),
+                        colluderShare
+                                .subtract(slope.multiply(BigInteger.valueOf(6)))
+                                .add(BigInteger.valueOf(42))));
         ceremony.exchange.publishDocument(ceremony.signDocument(
                 DocumentKind.DEALING,
                 LAST_DEALER_INDEX,

@@ -20,11 +20,11 @@ import org.nauset.cli.ceremony.dkg.Disclosure;
 import org.nauset.cli.ceremony.dkg.DocumentKind;
 import org.nauset.cli.ceremony.dkg.Qualification;
 import org.nauset.cli.ceremony.dkg.Roster;
-import org.nauset.cli.ceremony.dkg.SharePair;
 import org.nauset.cli.ceremony.dkg.SignedDocument;
 import org.nauset.cli.ceremony.dkg.VerifiedDealing;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.SecretPolynomial;
+import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.SecretKeyFile;
@@ -211,7 +211,7 @@ final class TestCeremony {
                 .limit(shareCount)
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         // The secret is the polynomial's value at x = 0, which is share index -1.
-        return Bytes.wrap(BlsKeys.createSigningKey(SecretPolynomial.interpolateShare(subset, -1))
+        return Bytes.wrap(BlsKeys.createSigningKey(SecretPolynomial.interpolateShare(BlsKeys.GROUP_ORDER, subset, -1))
                 .getPublicKey());
     }
 }

@@ -1,12 +1,26 @@
 package org.nauset.consensus.crypto;
 
 import org.nauset.protocol.crypto.BlsKeys;
+import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.protocol.crypto.NativeSharingScheme;
+import org.nauset.protocol.crypto.SharingScheme;
+import org.nauset.protocol.crypto.SigningKey;
 
 /** The production signature schemes. */
 public final class NativeSignatureSchemes extends NativeKeyDecoder implements SignatureSchemes {
     public NativeSignatureSchemes() {
         BlsKeys.loadLibrary();
+    }
+
+    @Override
+    public SigningKey createEd25519Key(byte[] seed) {
+        return Ed25519Keys.createSigningKey(seed);
+    }
+
+    @Override
+    public SharingScheme getSharingScheme() {
+        return NativeSharingScheme.INSTANCE;
     }
 
     @Override

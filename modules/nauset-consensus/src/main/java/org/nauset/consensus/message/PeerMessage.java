@@ -27,6 +27,7 @@ public sealed interface PeerMessage
                 StoredHeights,
                 SnapshotRequest,
                 SnapshotReply,
+                ResharingMessage,
                 Ping,
                 Pong,
                 RelaySubscription {
@@ -60,7 +61,8 @@ public sealed interface PeerMessage
         RELAY_SUBSCRIPTION(RelaySubscription::read, false, PeerVersion.V2),
         STORED_HEIGHTS(StoredHeights::read, false, PeerVersion.V2),
         EPOCH_PROOF_REQUEST(EpochProofRequest::read, false, PeerVersion.V2),
-        EPOCH_PROOF_REPLY(EpochProofReply::read, false, PeerVersion.V2);
+        EPOCH_PROOF_REPLY(EpochProofReply::read, false, PeerVersion.V2),
+        RESHARING(ResharingMessage::read, true, PeerVersion.V2);
 
         private static final Type[] BY_CODE = values();
 

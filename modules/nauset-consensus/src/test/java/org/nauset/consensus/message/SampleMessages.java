@@ -76,6 +76,7 @@ public final class SampleMessages {
             case PING -> new Ping(random.nextLong());
             case PONG -> new Pong(random.nextLong());
             case RELAY_SUBSCRIPTION -> new RelaySubscription(samples.createBitSet());
+            case RESHARING -> new ResharingMessage(3, 5, ResharingMessage.Kind.READY, share);
             case ALERT_SHARE -> new AlertShare(samples.createDigest(), share);
             case ALERT_CERTIFICATE -> new AlertCertificate(alert, share);
             case BLOCK_REQUEST ->

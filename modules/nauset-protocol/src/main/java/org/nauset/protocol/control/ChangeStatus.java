@@ -1,10 +1,15 @@
 package org.nauset.protocol.control;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
@@ -28,6 +33,23 @@ public record ChangeStatus(
 
     /** The approvals collected for a start or cancel record that is not ordered yet. */
     public record PendingApprovals(Digest statementDigest, Signatures signatures) {}
+
+    /**
+     * The recipients for which f + 1 validators wait. Fewer reports prove nothing: a dealer that sends invalid values
+     * receives no acknowledgement either.
+     *
+     * @param statuses from distinct validators of current, for one change
+     */
+    public static List<Integer> findBlockingMembers(Collection<ChangeStatus> statuses, Committee current) {
+        Map<Integer, Integer> reportCounts = new TreeMap<>();
+        statuses.stream()
+                .flatMap(status -> Stream.concat(
+                                status.missingAcknowledgements.stream(), status.missingReadyMembers.stream())
+                        .distinct())
+                .forEach(memberIndex -> reportCounts.merge(memberIndex, 1, Integer::sum));
+        reportCounts.values().removeIf(count -> count <= current.getFaultBound());
+        return List.copyOf(reportCounts.keySet());
+    }
 
     public static ChangeStatus decode(Bytes encoded) {
         return ByteReader.decode(

@@ -9,7 +9,7 @@ import supranational.blst.P2;
 import supranational.blst.P2_Affine;
 
 /** Feldman's commitment to a {@link SecretPolynomial}: each coefficient times the generator of G2. Immutable. */
-public final class PolynomialCommitment {
+final class PolynomialCommitment implements Commitment {
     /** Uncompressed, because decompression costs a square root per point. */
     private static final int POINT_SIZE_BYTES = 2 * BlsKeys.PUBLIC_KEY_SIZE_BYTES;
 
@@ -32,7 +32,7 @@ public final class PolynomialCommitment {
      *
      * @throws IllegalArgumentException unless {@code encoded} holds exactly {@code threshold} points
      */
-    public static PolynomialCommitment decodeCommitment(byte[] encoded, int threshold) {
+    static PolynomialCommitment decodeCommitment(byte[] encoded, int threshold) {
         KeySizes.checkSize("the commitment", encoded, threshold * POINT_SIZE_BYTES);
 
         try {
@@ -45,8 +45,7 @@ public final class PolynomialCommitment {
         }
     }
 
-    /** Returns the commitment to the sum of one or more polynomials with the same threshold. */
-    public static PolynomialCommitment addCommitments(List<PolynomialCommitment> commitments) {
+    static PolynomialCommitment addCommitments(List<PolynomialCommitment> commitments) {
         return new PolynomialCommitment(IntStream.range(
                         0, commitments.get(0).points.size())
                 .mapToObj(index -> {
@@ -57,22 +56,24 @@ public final class PolynomialCommitment {
                 .toList());
     }
 
+    @Override
     public byte[] encodeCommitment() {
         ByteBuffer encoded = ByteBuffer.allocate(points.size() * POINT_SIZE_BYTES);
         points.forEach(point -> encoded.put(point.serialize()));
         return encoded.array();
     }
 
+    @Override
     public boolean isInSubgroup() {
         return points.stream().allMatch(P2_Affine::in_group);
     }
 
-    /** The compressed public key of the shared secret. */
+    @Override
     public byte[] getPublicKey() {
         return points.get(points.size() - 1).compress();
     }
 
-    /** The compressed public key of one share. */
+    @Override
     public byte[] computeSharePublicKey(int shareIndex) {
         BigInteger x = BigInteger.valueOf(shareIndex + 1L);
         P2 value = new P2();
@@ -80,12 +81,10 @@ public final class PolynomialCommitment {
         return value.compress();
     }
 
-    /** Returns whether {@code share} is the committed polynomial's share, and a valid secret key. */
-    public boolean verifyShare(int shareIndex, byte[] share) {
-        try {
-            return Arrays.equals(BlsKeys.createSigningKey(share).getPublicKey(), computeSharePublicKey(shareIndex));
-        } catch (IllegalArgumentException e) {
-            return false;
-        }
+    @Override
+    public Commitment multiplyCommitment(BigInteger factor) {
+        return new PolynomialCommitment(points.stream()
+                .map(point -> new P2(point).mult(factor).to_affine())
+                .toList());
     }
 }

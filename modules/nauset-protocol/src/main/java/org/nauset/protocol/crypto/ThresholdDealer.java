@@ -17,17 +17,20 @@ public final class ThresholdDealer {
             throw new IllegalArgumentException(
                     "threshold=%s; expected 1 to shareCount=%s".formatted(threshold, shareCount));
         }
-        SecretPolynomial polynomial = SecretPolynomial.generatePolynomial(threshold, random);
+        return dealPolynomial(
+                NativeSharingScheme.INSTANCE, SecretPolynomial.generatePolynomial(threshold, random), shareCount);
+    }
+
+    /** Deals the first {@code shareCount} shares of {@code polynomial}. */
+    public static DealtKeys dealPolynomial(SharingScheme scheme, SecretPolynomial polynomial, int shareCount) {
         List<byte[]> secretShares = IntStream.range(0, shareCount)
                 .mapToObj(polynomial::computeShare)
                 .toList();
         return new DealtKeys(
-                derivePublicKey(polynomial.getSecret()),
+                scheme.createShareKey(polynomial.getSecret()).getPublicKey(),
                 secretShares,
-                secretShares.stream().map(ThresholdDealer::derivePublicKey).toList());
-    }
-
-    private static byte[] derivePublicKey(byte[] scalar) {
-        return BlsKeys.createSigningKey(scalar).getPublicKey();
+                secretShares.stream()
+                        .map(share -> scheme.createShareKey(share).getPublicKey())
+                        .toList());
     }
 }

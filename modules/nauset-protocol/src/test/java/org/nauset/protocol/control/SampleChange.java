@@ -77,7 +77,8 @@ public final class SampleChange {
         CLUSTER.memberSecrets()
                 .forEach(secrets ->
                         shares.put(shares.size(), secrets.checkpointShare().toByteArray()));
-        byte[] signature = BlsKeys.createSigningKey(SecretPolynomial.interpolateShare(shares, -1))
+        byte[] signature = BlsKeys.createSigningKey(
+                        SecretPolynomial.interpolateShare(BlsKeys.GROUP_ORDER, shares, SecretPolynomial.SECRET_INDEX))
                 .sign(Checkpoint.createMessage(EPOCH.getClusterSigningContext(), header.computeDigest()));
         return EpochProof.create(start, Digest.ZERO, records, new Checkpoint(header, Bytes.wrap(signature)));
     }

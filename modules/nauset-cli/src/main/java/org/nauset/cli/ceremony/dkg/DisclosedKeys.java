@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.encoding.Bytes;
 
 /** The decryption keys that members have disclosed for a set of dealings, checked against their announcements. */

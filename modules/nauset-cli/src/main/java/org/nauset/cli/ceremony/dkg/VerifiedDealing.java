@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.nauset.consensus.dealing.CommitmentPair;
 import org.nauset.protocol.crypto.BlsKeys;
+import org.nauset.protocol.crypto.Commitment;
 import org.nauset.protocol.crypto.HpkeKeys;
-import org.nauset.protocol.crypto.PolynomialCommitment;
+import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.protocol.crypto.NativeSharingScheme;
+import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Genesis;
 
@@ -21,8 +24,7 @@ public final class VerifiedDealing {
     private final Roster roster;
     private final int dealerIndex;
     private final Bytes digest;
-    private final PolynomialCommitment beaconCommitment;
-    private final PolynomialCommitment checkpointCommitment;
+    private final CommitmentPair commitments;
     private final List<Bytes> encryptedShares;
 
     /** @throws IllegalArgumentException if {@code document}, whose signature the caller has checked, is malformed */
@@ -36,17 +38,19 @@ public final class VerifiedDealing {
             throw new IllegalArgumentException("encrypted_shares has %s elements; expected memberCount=%s"
                     .formatted(encryptedShares.size(), roster.getMemberCount()));
         }
-        byte[] proofMessage = roster.createContextMessage(dealerIndex);
-        beaconCommitment = verifyCommitment(
-                dealing.beaconCommitment(), roster.getBeaconThreshold(), proofMessage, dealing.beaconProof());
-        checkpointCommitment = verifyCommitment(
-                dealing.checkpointCommitment(), roster.getQuorumSize(), proofMessage, dealing.checkpointProof());
+        commitments = dealing.extractCommitments()
+                .verifyProofs(
+                        NativeSharingScheme.INSTANCE,
+                        roster.getMemberCount(),
+                        roster.createContextMessage(dealerIndex),
+                        new NativeKeyDecoder());
     }
 
     /** Returns the genesis whose threshold keys are the sums of the contributions of {@code dealings}. */
     public static Genesis computeGenesis(Roster roster, Collection<VerifiedDealing> dealings) {
-        PolynomialCommitment beacon = addCommitments(dealings, dealing -> dealing.beaconCommitment);
-        PolynomialCommitment checkpoint = addCommitments(dealings, dealing -> dealing.checkpointCommitment);
+        CommitmentPair sum = addCommitments(dealings);
+        Commitment beacon = sum.beacon();
+        Commitment checkpoint = sum.checkpoint();
         return roster.createGenesis(
                 index -> Bytes.wrap(beacon.computeSharePublicKey(index)),
                 index -> Bytes.wrap(checkpoint.computeSharePublicKey(index)),
@@ -71,9 +75,7 @@ public final class VerifiedDealing {
 
     /** Returns whether the summed commitments of one or more dealings lie in G2. */
     static boolean isSumInSubgroup(Collection<VerifiedDealing> dealings) {
-        return addCommitments(dealings, dealing -> dealing.beaconCommitment).isInSubgroup()
-                && addCommitments(dealings, dealing -> dealing.checkpointCommitment)
-                        .isInSubgroup();
+        return addCommitments(dealings).isInSubgroup();
     }
 
     public int getDealerIndex() {
@@ -90,18 +92,12 @@ public final class VerifiedDealing {
     }
 
     Optional<SharePair> decryptShares(int recipientIndex, Bytes decryptionKey) {
-        int sizeBytes = BlsKeys.SCALAR_SIZE_BYTES;
-        return HpkeKeys.decryptMessage(
-                        decryptionKey.toByteArray(),
-                        roster.createContextMessage(dealerIndex, recipientIndex),
-                        encryptedShares.get(recipientIndex).toByteArray())
-                .map(Bytes::wrap)
-                .filter(plaintext -> plaintext.getLength() == 2 * sizeBytes)
-                .map(plaintext -> new SharePair(plaintext.slice(0, sizeBytes), plaintext.slice(sizeBytes, sizeBytes)))
-                .filter(shares -> beaconCommitment.verifyShare(
-                                recipientIndex, shares.beaconShare().toByteArray())
-                        && checkpointCommitment.verifyShare(
-                                recipientIndex, shares.checkpointShare().toByteArray()));
+        return commitments.decryptShares(
+                NativeSharingScheme.INSTANCE,
+                recipientIndex,
+                decryptionKey,
+                roster.createContextMessage(dealerIndex, recipientIndex),
+                encryptedShares.get(recipientIndex));
     }
 
     /** Returns whether {@code decryptionKey} belongs to the key that the recipient announced for this dealer. */
@@ -111,17 +107,9 @@ public final class VerifiedDealing {
                         .equals(roster.getAnnouncement(recipientIndex).getEncryptionKey(dealerIndex));
     }
 
-    private static PolynomialCommitment addCommitments(
-            Collection<VerifiedDealing> dealings, Function<VerifiedDealing, PolynomialCommitment> selector) {
-        return PolynomialCommitment.addCommitments(
-                dealings.stream().map(selector).toList());
-    }
-
-    private static PolynomialCommitment verifyCommitment(Bytes encoded, int threshold, byte[] message, Bytes proof) {
-        PolynomialCommitment commitment = PolynomialCommitment.decodeCommitment(encoded.toByteArray(), threshold);
-        if (!BlsKeys.decodeVerifyingKey(commitment.getPublicKey()).verify(message, proof.toByteArray())) {
-            throw new IllegalArgumentException("a proof of possession is invalid");
-        }
-        return commitment;
+    private static CommitmentPair addCommitments(Collection<VerifiedDealing> dealings) {
+        return CommitmentPair.addPairs(
+                NativeSharingScheme.INSTANCE,
+                dealings.stream().map(dealing -> dealing.commitments).toList());
     }
 }

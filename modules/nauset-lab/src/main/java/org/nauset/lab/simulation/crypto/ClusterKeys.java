@@ -6,6 +6,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.crypto.DealtKeys;
+import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -25,7 +26,8 @@ public record ClusterKeys(
         ClusterContext clusterContext,
         List<ValidatorKeys> validatorKeys,
         List<SigningKey> memberKeys,
-        List<SigningKey> gatewayKeys) {
+        List<SigningKey> gatewayKeys,
+        List<SharePair> genesisShares) {
 
     public static final long GENESIS_TIMESTAMP_MILLIS = 1_800_000_000_000L;
 
@@ -41,11 +43,15 @@ public record ClusterKeys(
         List<ValidatorKeys> validatorKeys = new ArrayList<>();
         List<SigningKey> memberKeys = new ArrayList<>();
         List<GenesisMember> members = new ArrayList<>();
+        List<SharePair> genesisShares = new ArrayList<>();
         for (int index = 0; index < validatorCount; index++) {
             validatorKeys.add(new ValidatorKeys(
                     suite.generateSigningKey(random),
                     suite.createShareKey(beacon.secretShares().get(index)),
                     suite.createShareKey(checkpoint.secretShares().get(index))));
+            genesisShares.add(new SharePair(
+                    Bytes.wrap(beacon.secretShares().get(index)),
+                    Bytes.wrap(checkpoint.secretShares().get(index))));
             memberKeys.add(suite.generateSigningKey(random));
             members.add(new GenesisMember(
                     "member-" + index,
@@ -79,7 +85,8 @@ public record ClusterKeys(
                 new ClusterContext(genesis, suite.createSchemes()),
                 validatorKeys,
                 memberKeys,
-                gatewayKeys);
+                gatewayKeys,
+                genesisShares);
     }
 
     public Genesis getGenesis() {

@@ -5,8 +5,8 @@ import static org.nauset.lab.simulation.crypto.PrimeField.invertElement;
 import static org.nauset.lab.simulation.crypto.PrimeField.multiplyElements;
 import static org.nauset.lab.simulation.crypto.PrimeField.reduceValue;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.nauset.consensus.crypto.SignatureSchemes;
@@ -14,7 +14,10 @@ import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.DealtKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.SecretPolynomial;
+import org.nauset.protocol.crypto.SharingScheme;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.crypto.ThresholdDealer;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -70,22 +73,27 @@ public final class FastSignatureSchemes implements SignatureSchemes {
 
     /** The substitute for a BLS key, from a secret share of {@link #dealKeys}. */
     public static SigningKey createShareKey(byte[] secretShare) {
-        return new LinearKey(decodeElement(secretShare));
+        return new LinearKey(new BigInteger(1, secretShare).longValueExact());
     }
 
     /** Deals shareCount shares, any threshold of which can sign. */
     public static DealtKeys dealKeys(int threshold, int shareCount, SeededRandom random) {
-        long[] coefficients = random.longs(threshold, 1, PrimeField.MODULUS).toArray();
-        List<byte[]> keys = new ArrayList<>();
-        for (int x = 0; x <= shareCount; x++) {
-            long value = 0;
-            for (long coefficient : coefficients) {
-                value = addElements(multiplyElements(value, x), coefficient);
-            }
-            keys.add(new LinearKey(value).getPublicKey());
-        }
-        List<byte[]> shares = keys.subList(1, keys.size());
-        return new DealtKeys(keys.getFirst(), shares, shares);
+        SharingScheme scheme = FastSharingScheme.INSTANCE;
+        List<BigInteger> coefficients = random.longs(threshold, 1, PrimeField.MODULUS)
+                .mapToObj(BigInteger::valueOf)
+                .toList();
+        return ThresholdDealer.dealPolynomial(
+                scheme, new SecretPolynomial(scheme.getGroupOrder(), coefficients), shareCount);
+    }
+
+    @Override
+    public SigningKey createEd25519Key(byte[] seed) {
+        return createSigningKey(seed);
+    }
+
+    @Override
+    public SharingScheme getSharingScheme() {
+        return FastSharingScheme.INSTANCE;
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.Random;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.lab.simulation.engine.SeededRandom;
-import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.DealtKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
@@ -25,11 +24,11 @@ public enum SignatureSuite {
     }
 
     public SigningKey createSigningKey(byte[] seed) {
-        return this == FAST ? FastSignatureSchemes.createSigningKey(seed) : Ed25519Keys.createSigningKey(seed);
+        return createSchemes().createEd25519Key(seed);
     }
 
     SigningKey createShareKey(byte[] secretShare) {
-        return this == FAST ? FastSignatureSchemes.createShareKey(secretShare) : BlsKeys.createSigningKey(secretShare);
+        return createSchemes().getSharingScheme().createShareKey(secretShare);
     }
 
     DealtKeys dealKeys(int threshold, int shareCount, SeededRandom random) {

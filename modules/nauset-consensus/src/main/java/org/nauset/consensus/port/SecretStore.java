@@ -1,0 +1,25 @@
+package org.nauset.consensus.port;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Bytes;
+
+/**
+ * Small named values that survive the loss of the data directory. Thread-safe. Calls block until their effect is durable,
+ * and throw {@link java.io.UncheckedIOException} if it is not.
+ */
+public interface SecretStore {
+    /** In ascending order. */
+    List<String> listNames();
+
+    @Nullable
+    Bytes readSecret(String name);
+
+    /** Atomically creates or replaces the value. A name consists of lower-case letters, digits and hyphens. */
+    void writeSecret(String name, Bytes value);
+
+    void eraseSecret(String name);
+
+    /** Returns 32 unpredictable bytes, without storing them. */
+    Bytes generateSeed();
+}

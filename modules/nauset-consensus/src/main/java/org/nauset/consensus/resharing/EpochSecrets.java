@@ -1,0 +1,195 @@
+package org.nauset.consensus.resharing;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.crypto.SignatureSchemes;
+import org.nauset.consensus.crypto.ValidatorKeys;
+import org.nauset.consensus.port.SecretStore;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.SharePair;
+import org.nauset.protocol.crypto.SharingScheme;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Member;
+
+/** The secret keys of one validator in all epochs. Thread-safe; calls block on the {@link SecretStore}. */
+public final class EpochSecrets {
+    private static final String ENTERED_EPOCH_NAME = "entered-epoch";
+    private static final String SHARES_ITEM = "shares";
+
+    /** The groups are the epoch that an attempt would start, its counter, and the item. */
+    private static final Pattern ATTEMPT_NAME = Pattern.compile("epoch-(\\d{1,10})-attempt-(\\d{1,18})-(.+)");
+
+    private final SecretStore store;
+    private final SignatureSchemes schemes;
+    private final SigningKey configuredKey;
+    private final @Nullable SharePair genesisShares;
+
+    private record AttemptItem(String name, long epoch, long counter, boolean holdsShares) {}
+
+    /** The secrets of one attempt to start an epoch. */
+    final class AttemptSecrets {
+        private final String prefix;
+
+        private AttemptSecrets(int epoch, long counter) {
+            prefix = "epoch-" + epoch + "-attempt-" + counter + "-";
+        }
+
+        /** The seed is durable before its first use, so that the dealer repeats the same dealing after a restart. */
+        Bytes loadDealerSeed() {
+            Bytes seed = store.readSecret(prefix + "seed");
+            if (seed == null) {
+                seed = store.generateSeed();
+                store.writeSecret(prefix + "seed", seed);
+            }
+            return seed;
+        }
+
+        @Nullable
+        Bytes readDealing(int dealerIndex) {
+            return store.readSecret(prefix + "dealing-" + dealerIndex);
+        }
+
+        void writeDealing(int dealerIndex, Bytes dealing) {
+            store.writeSecret(prefix + "dealing-" + dealerIndex, dealing);
+        }
+
+        void writeShares(SharePair shares) {
+            store.writeSecret(prefix + SHARES_ITEM, shares.encode());
+        }
+
+        /** It is never stored, so that recorded traffic stays secret if the disk is stolen. */
+        Bytes generateDecryptionKey() {
+            return store.generateSeed();
+        }
+    }
+
+    /** @param genesisShares null for a later member, or once the operator has destroyed them */
+    public EpochSecrets(
+            SecretStore store, SignatureSchemes schemes, SigningKey configuredKey, @Nullable SharePair genesisShares) {
+        this.store = store;
+        this.schemes = schemes;
+        this.configuredKey = configuredKey;
+        this.genesisShares = genesisShares;
+    }
+
+    /** Returns null if the member is absent or not in epoch, or if its validator key or its shares are not here. */
+    public @Nullable ValidatorKeys findKeys(Epoch epoch, int memberIndex) {
+        Member member = epoch.committee().findRecipient(memberIndex);
+        SigningKey validatorKey = member == null ? null : findValidatorKey(member.validatorPublicKey());
+        SharePair shares = findShares(epoch, memberIndex);
+        if (validatorKey == null || shares == null) {
+            return null;
+        }
+        SharingScheme sharing = schemes.getSharingScheme();
+        return new ValidatorKeys(
+                validatorKey,
+                sharing.createShareKey(shares.beaconShare().toByteArray()),
+                sharing.createShareKey(shares.checkpointShare().toByteArray()));
+    }
+
+    /** Finds the configured key, or one that {@link #addValidatorKey} has stored in any process. */
+    public @Nullable SigningKey findValidatorKey(Bytes publicKey) {
+        if (hasPublicKey(configuredKey, publicKey)) {
+            return configuredKey;
+        }
+        Bytes seed = store.readSecret(getValidatorKeyName(publicKey));
+        if (seed == null || seed.getLength() != Ed25519Keys.SEED_SIZE_BYTES) {
+            return null;
+        }
+        SigningKey key = schemes.createEd25519Key(seed.toByteArray());
+        return hasPublicKey(key, publicKey) ? key : null;
+    }
+
+    /** Stores and returns a replacement key. The validator uses it in the epochs that list it. */
+    public SigningKey addValidatorKey(Bytes seed) {
+        SigningKey key = schemes.createEd25519Key(seed.toByteArray());
+        store.writeSecret(getValidatorKeyName(Bytes.wrap(key.getPublicKey())), seed);
+        return key;
+    }
+
+    /** The newest epoch that this validator has entered. It never signs in an earlier one. */
+    public int getEnteredEpoch() {
+        Bytes encoded = store.readSecret(ENTERED_EPOCH_NAME);
+        return encoded == null ? 0 : ByteReader.decode(encoded, ByteReader::readInt);
+    }
+
+    public synchronized void recordEnteredEpoch(int epoch) {
+        if (epoch > getEnteredEpoch()) {
+            store.writeSecret(
+                    ENTERED_EPOCH_NAME, new ByteWriter().writeInt(epoch).toBytes());
+        }
+    }
+
+    /** Shares are found by their public keys, because an epoch may keep those of an earlier one. */
+    @Nullable
+    SharePair findShares(Epoch epoch, int memberIndex) {
+        if (epoch.committee().findRecipient(memberIndex) == null) {
+            return null;
+        }
+        int shareIndex = epoch.committee().findCommitteeIndex(memberIndex);
+        return Stream.concat(
+                        listItems().stream().flatMap(item -> readShares(item).stream()),
+                        Stream.ofNullable(genesisShares))
+                .filter(shares -> shares.hasPublicKeys(
+                        schemes.getSharingScheme(),
+                        epoch.keys().beaconSharePublicKeys().get(shareIndex),
+                        epoch.keys().checkpointSharePublicKeys().get(shareIndex)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    AttemptSecrets openAttempt(int nextEpoch, long counter) {
+        return new AttemptSecrets(nextEpoch, counter);
+    }
+
+    /** Keeps the attempts from counter on, because a validator that has lost its log sees old states again. */
+    void eraseCancelledAttempts(int nextEpoch, long counter) {
+        eraseItems(item -> item.epoch == nextEpoch && item.counter < counter);
+    }
+
+    /** Erases everything up to epoch, except the member's shares in it. */
+    void eraseEarlierEpochs(Epoch epoch, int memberIndex) {
+        SharePair current = findShares(epoch, memberIndex);
+        eraseItems(item -> item.epoch <= epoch.getNumber()
+                && readShares(item).filter(shares -> shares.equals(current)).isEmpty());
+    }
+
+    private void eraseItems(Predicate<AttemptItem> isObsolete) {
+        listItems().stream().filter(isObsolete).forEach(item -> store.eraseSecret(item.name));
+    }
+
+    private List<AttemptItem> listItems() {
+        return store.listNames().stream()
+                .map(ATTEMPT_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(match -> new AttemptItem(
+                        match.group(),
+                        Long.parseLong(match.group(1)),
+                        Long.parseLong(match.group(2)),
+                        SHARES_ITEM.equals(match.group(3))))
+                .toList();
+    }
+
+    private Optional<SharePair> readShares(AttemptItem item) {
+        return Optional.ofNullable(item.holdsShares ? store.readSecret(item.name) : null)
+                .filter(encoded -> encoded.getLength() == SharePair.SIZE_BYTES)
+                .map(encoded -> ByteReader.decode(encoded, SharePair::read));
+    }
+
+    private static String getValidatorKeyName(Bytes publicKey) {
+        return "validator-" + publicKey.toHex();
+    }
+
+    private static boolean hasPublicKey(SigningKey key, Bytes publicKey) {
+        return Bytes.wrap(key.getPublicKey()).equals(publicKey);
+    }
+}

@@ -1,0 +1,332 @@
+package org.nauset.consensus.epoch;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.block.EpochEnd;
+import org.nauset.consensus.block.ReplicatedState;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.crypto.SignatureSchemes;
+import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.ledger.Ledger;
+import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.message.EpochProofReply;
+import org.nauset.consensus.message.EpochProofRequest;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.ResharingMessage;
+import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.ChangeStatus;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.epoch.EpochProof;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.unit.ForkProof;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One validator's protocol logic across epochs; docs/epochs.md has the rules. Peers are named by member index. Methods belong
+ * to the consensus thread unless they say otherwise. An exception must stop the validator.
+ *
+ * <p>When a core reaches a state of a later epoch, the runner stops it. It then makes the epoch's proof, the log and the
+ * entered epoch durable, in this order, and starts the next core from the snapshot. A start after a crash repeats the
+ * remaining steps.
+ */
+public final class EpochRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EpochRunner.class);
+
+    /** Between two cores, retention must still be able to free a full disk. */
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
+
+    private final Genesis genesis;
+    private final SignatureSchemes schemes;
+    private final RunnerPorts ports;
+    private final RunnerContext context;
+    private final StoredProofs proofs;
+    private final PeerDirectory directory;
+    private final ProofExchange proofExchange;
+    private final FollowerService followers;
+    private final EarlyMessages earlyMessages = new EarlyMessages();
+    private final ClusterContext storedCluster;
+    private volatile @Nullable EpochSession session;
+
+    // The inputs of the directory's latest update.
+    private int publishedEpoch;
+    private long publishedCounter;
+
+    /**
+     * Reads the stored proofs.
+     *
+     * @param settings by committee; their validator index is the member index
+     * @param importedProofs in ascending order of epoch
+     * @throws MalformedException if a proof is invalid, or if the store is in an epoch without one
+     */
+    public EpochRunner(
+            Genesis genesis,
+            SignatureSchemes schemes,
+            Function<Committee, CoreSettings> settings,
+            EpochSecrets secrets,
+            List<EpochProof> importedProofs,
+            RunnerPorts ports) {
+        this.genesis = genesis;
+        this.schemes = schemes;
+        this.ports = ports;
+        proofs = new StoredProofs(genesis, ports.secretStore(), schemes);
+        importedProofs.forEach(proofs::addProof);
+        storedCluster = createCluster(readStoredEpoch());
+        int ownIndex = settings.apply(storedCluster.getCommittee()).validatorIndex();
+        Ledger ledger = new Ledger(storedCluster);
+        directory = new PeerDirectory(ports.network());
+        context = new RunnerContext(
+                ownIndex,
+                settings,
+                secrets,
+                proofs,
+                ledger,
+                new RegistrationFilter(ports.envelopes(), ledger.getRegistry()),
+                directory,
+                ports);
+        proofExchange = new ProofExchange(proofs, ports);
+        followers = new FollowerService(ownIndex, directory, ports);
+    }
+
+    /** Rebuilds the state from the store, which must have been synced since it was opened. */
+    public void start() {
+        startSession(prepareEpoch(storedCluster));
+        for (EpochEnd end; (end = getSession().core.getChain().findEnd()) != null; ) {
+            getSession().stop();
+            proofs.addProof(Objects.requireNonNull(end.proof()));
+            ports.store().saveSnapshot(end.snapshot());
+            startSession(prepareEpoch(createCluster(end.nextEpoch())));
+        }
+    }
+
+    /**
+     * Thread-safe, once the runner has started.
+     *
+     * @throws MalformedException with the reason, if no honest validator would send frame
+     */
+    public VerifiedMessage verifyFrame(Bytes frame) {
+        return getSession().verifier.verifyFrame(frame);
+    }
+
+    public void handlePeerConnected(int memberIndex) {
+        getSession().handlePeerConnected(memberIndex);
+        followers.sendStatus(memberIndex, getSession());
+    }
+
+    public void handleMessage(int memberIndex, VerifiedMessage verified) {
+        EpochSession current = getSession();
+        proofExchange.observeEpoch(memberIndex, verified.getEpoch());
+        switch (verified.getMessage()) {
+            case EpochProofRequest request -> proofExchange.handleRequest(memberIndex, request);
+            case EpochProofReply reply -> proofExchange.handleReply(memberIndex, reply);
+            case ResharingMessage message -> current.driver.handleMessage(memberIndex, message);
+            case BlockRequest request
+            when !current.servesMember(memberIndex) -> followers.handleBlockRequest(memberIndex, request);
+            case SnapshotRequest request
+            when !current.servesMember(memberIndex) -> followers.handleSnapshotRequest(memberIndex, request);
+            case PeerMessage message
+            when message.getType().isValidInAnyEpoch() -> current.handleMessage(memberIndex, verified);
+            default -> routeByEpoch(memberIndex, verified);
+        }
+    }
+
+    /** Does the work that the input so far allows. Returns the monotonic time by which to call it again. */
+    public long runStep() {
+        EpochSession current = getSession();
+        long nowMillis = ports.clock().getMonotonicMillis();
+        long deadlineMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+        if (current.isStopped()) {
+            ports.store().runMaintenance(nowMillis);
+        } else {
+            deadlineMillis = current.runStep();
+            stopSessionIfEnded(current);
+        }
+        if (getNewestEpoch() != publishedEpoch
+                || current.core.getChain().getCertifiedChange().counter() != publishedCounter) {
+            publishPeers();
+        }
+        return Math.min(deadlineMillis, Math.min(followers.runStep(current), proofExchange.sendRequestIfDue()));
+    }
+
+    /** Thread-safe. The registry is the same object in all epochs. */
+    public ClientRegistry getClientRegistry() {
+        return context.ledger().getRegistry();
+    }
+
+    /** Thread-safe. Its newest epoch is above the current one while the validator catches up. */
+    public EpochChain getEpochChain() {
+        return proofs.getChain();
+    }
+
+    /** Thread-safe, once the runner has started. See {@link ChangeDriver#addApprovals}. */
+    public void addApprovals(ControlRecord record) {
+        getSession().driver.addApprovals(record);
+    }
+
+    public ChangeStatus getChangeStatus() {
+        return getSession().driver.getStatus();
+    }
+
+    /** Those of the current epoch. */
+    public List<ForkProof> listForkProofs() {
+        return getSession().core.listForkProofs();
+    }
+
+    public CoreStatus getStatus() {
+        return getSession().core.getStatus();
+    }
+
+    public EpochStatus getEpochStatus() {
+        return getSession().getStatus();
+    }
+
+    private EpochSession getSession() {
+        return Objects.requireNonNull(session);
+    }
+
+    private int getNewestEpoch() {
+        return proofs.getChain().getNewest().getNumber();
+    }
+
+    private int readStoredEpoch() {
+        Snapshot snapshot = ports.store().getArchive().readNewestSnapshot();
+        int storedEpoch = snapshot == null
+                ? 0
+                : ReplicatedState.SnapshotPrefix.decode(snapshot).epoch();
+        if (storedEpoch > getNewestEpoch()) {
+            throw new MalformedException(
+                    "the data directory is in epoch=%s, but the epoch key directory has proofs only up to epoch=%s; import the missing proofs as epochs.json"
+                            .formatted(storedEpoch, getNewestEpoch()));
+        }
+        return storedEpoch;
+    }
+
+    /** The epoch may have changed since the frame was verified. */
+    private void routeByEpoch(int memberIndex, VerifiedMessage verified) {
+        Bytes uncheckedFrame = verified.findUncheckedFrame();
+        int epochDistance = verified.getEpoch() - getSession().getNumber();
+        if (epochDistance == 0 && uncheckedFrame == null) {
+            getSession().handleMessage(memberIndex, verified);
+        } else if (epochDistance == 0 && uncheckedFrame != null) {
+            handleEarlyFrame(memberIndex, uncheckedFrame);
+        } else if (epochDistance == 1 && uncheckedFrame != null) {
+            earlyMessages.addFrame(
+                    memberIndex, uncheckedFrame, directory.getMemberIndexes().size());
+        }
+    }
+
+    private void handleEarlyFrame(int memberIndex, Bytes frame) {
+        VerifiedMessage verified;
+        try {
+            verified = verifyFrame(frame);
+        } catch (MalformedException exception) {
+            LOGGER.debug("rejected an early frame from member={}: {}", memberIndex, exception.getMessage());
+            return;
+        }
+        routeByEpoch(memberIndex, verified);
+    }
+
+    /** After a downloaded snapshot, the core keeps running until the proofs have been downloaded too. */
+    private void stopSessionIfEnded(EpochSession current) {
+        EpochEnd end = current.core.getChain().findEnd();
+        if (end == null) {
+            return;
+        }
+        EpochProof proof = end.proof();
+        if (end.nextEpoch() <= getNewestEpoch()) {
+            current.stop();
+            enterEpoch(end);
+        } else if (proof != null) {
+            current.stop();
+            ports.tasks().runTask(TaskRunner.Priority.CRITICAL, () -> proofs.addProof(proof), _ -> enterEpoch(end));
+        }
+    }
+
+    /** If the entered epoch became durable before the log, a power loss of all would leave nobody to certify its start again. */
+    private void enterEpoch(EpochEnd end) {
+        ports.store().saveSnapshot(end.snapshot());
+        ports.store()
+                .requestSync(() -> ports.tasks()
+                        .runTask(
+                                TaskRunner.Priority.CRITICAL,
+                                () -> prepareEpoch(createCluster(end.nextEpoch())),
+                                this::replaceSession));
+    }
+
+    private ClusterContext createCluster(int epoch) {
+        return new ClusterContext(genesis, proofs.getChain().getEpoch(epoch), schemes);
+    }
+
+    /** Blocks on the disk. */
+    private EpochSession.PreparedEpoch prepareEpoch(ClusterContext cluster) {
+        Epoch epoch = cluster.getEpoch();
+        EpochSecrets secrets = context.secrets();
+        secrets.recordEnteredEpoch(epoch.getNumber());
+        boolean isStale = secrets.getEnteredEpoch() > epoch.getNumber();
+        return new EpochSession.PreparedEpoch(
+                cluster, isStale ? null : secrets.findKeys(epoch, context.ownMemberIndex()));
+    }
+
+    private void replaceSession(EpochSession.PreparedEpoch prepared) {
+        EpochSession previous = getSession();
+        context.envelopes()
+                .changeCommittee(previous.getCommittee(), prepared.cluster().getCommittee());
+        startSession(prepared);
+        if (previous.core instanceof ConsensusCore previousCore
+                && getSession().core instanceof ConsensusCore core
+                && hasBuiltEnd(previous)) {
+            core.inheritPermission(previousCore);
+        }
+        directory.getMemberIndexes().stream()
+                .filter(index ->
+                        index != context.ownMemberIndex() && ports.network().getSendCapacityBytes(index) > 0)
+                .forEach(this::handlePeerConnected);
+        earlyMessages.takeFrames().forEach(early -> handleEarlyFrame(early.memberIndex(), early.frame()));
+    }
+
+    private static boolean hasBuiltEnd(EpochSession ended) {
+        return Objects.requireNonNull(ended.core.getChain().findEnd()).proof() != null;
+    }
+
+    private void startSession(EpochSession.PreparedEpoch prepared) {
+        ports.store().selectEpoch(prepared.cluster().getCommittee());
+        context.ledger().enterEpoch(prepared.cluster());
+        directory.clearForkers();
+        EpochSession started = new EpochSession(context, prepared);
+        session = started;
+        started.core.start();
+        publishPeers();
+        if (started.getNumber() > 0) {
+            LOGGER.info(
+                    "entered epoch={} with validatorCount={} as role={} at certifiedHeight={}",
+                    started.getNumber(),
+                    started.getCommittee().getValidatorCount(),
+                    started.getStatus().role(),
+                    started.core.getChain().getCertifiedHeight());
+        }
+    }
+
+    private void publishPeers() {
+        EpochChain epochs = proofs.getChain();
+        ChangeState change = getSession().core.getChain().getCertifiedChange();
+        publishedEpoch = epochs.getNewest().getNumber();
+        publishedCounter = change.counter();
+        directory.updatePeers(epochs, getSession().getNumber(), change);
+    }
+}

@@ -1,0 +1,230 @@
+package org.nauset.consensus.epoch;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.EpochCore;
+import org.nauset.consensus.FollowerCore;
+import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.crypto.ValidatorKeys;
+import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.CoreDecorator;
+import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.recovery.SigningState;
+import org.nauset.consensus.resharing.ChangeDriver;
+import org.nauset.consensus.resharing.ChangePorts;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
+
+/** One epoch's core and its {@link ChangeDriver}. The results of their tasks are dropped once the session has stopped. */
+final class EpochSession implements TaskRunner {
+    /** A validator further behind would delay the next epoch's first quorum. */
+    private static final int MAX_READY_LAG_BLOCKS = 24;
+
+    /** @param keys null if the validator does not vote in the epoch */
+    record PreparedEpoch(ClusterContext cluster, @Nullable ValidatorKeys keys) {}
+
+    final EpochCore core;
+    final ChangeDriver driver;
+    final MessageVerifier verifier;
+
+    private final RunnerContext context;
+    private final Epoch epoch;
+    private final CoreDecorator decorator;
+    private @Nullable ChangeState syncedChange;
+    private boolean isErasureRequested;
+    private boolean isStopped;
+
+    /** The store must have selected the epoch, and its newest snapshot must be of the epoch. */
+    EpochSession(RunnerContext context, PreparedEpoch prepared) {
+        this.context = context;
+        ClusterContext cluster = prepared.cluster();
+        epoch = cluster.getEpoch();
+        RunnerPorts ports = context.ports();
+        int committeeIndex = findPeerIndex(context.ownMemberIndex());
+        verifier = new MessageVerifier(cluster);
+        driver = new ChangeDriver(
+                epoch,
+                context.ownMemberIndex(),
+                cluster.getSchemes(),
+                context.secrets(),
+                new ChangePorts(ports.clock(), this, ports.network()::send, this::findReadinessObstacle));
+        CoreDecorator votingDecorator = ports.epochListener().handleEpochStart(cluster, committeeIndex);
+        CoreSettings settings = context.settings().apply(epoch.committee()).withEpoch(getNumber(), committeeIndex);
+        PeerNetwork network = new EpochNetwork(
+                ports.network(),
+                getNumber(),
+                epoch.committee().members().stream().mapToInt(Member::memberIndex),
+                context.ownMemberIndex(),
+                context.directory()::addForker);
+        CorePorts corePorts = ports.createCorePorts(this, network, context.envelopes());
+        SigningState signing = new SigningState(ports.store());
+        if (prepared.keys() == null || signing.getEpoch() > getNumber()) {
+            decorator = CoreDecorator.NONE;
+            core = new FollowerCore(cluster, settings, corePorts, context.ledger());
+        } else {
+            signing.enterEpoch(epoch, context.proofs().getChain());
+            decorator = votingDecorator;
+            core = new ConsensusCore(
+                    cluster,
+                    settings,
+                    decorator.decorateKeys(prepared.keys()),
+                    decorator.decoratePorts(corePorts),
+                    context.ledger(),
+                    driver::findRecord);
+        }
+    }
+
+    @Override
+    public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
+        context.ports().tasks().runTask(priority, task, result -> {
+            if (!isStopped) {
+                onResult.accept(result);
+            }
+        });
+    }
+
+    int getNumber() {
+        return epoch.getNumber();
+    }
+
+    Committee getCommittee() {
+        return epoch.committee();
+    }
+
+    /** The core's index for memberIndex, or -1. */
+    int findPeerIndex(int memberIndex) {
+        return epoch.committee().findCommitteeIndex(memberIndex);
+    }
+
+    boolean isVoting() {
+        return core instanceof ConsensusCore;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    /** True if the core answers the block and snapshot requests of memberIndex. */
+    boolean servesMember(int memberIndex) {
+        return isVoting()
+                && !isStopped
+                && findPeerIndex(memberIndex) >= 0
+                && !context.directory().isForker(memberIndex)
+                && context.directory().getLastReadableHeight(memberIndex) == Long.MAX_VALUE;
+    }
+
+    void handlePeerConnected(int memberIndex) {
+        int peerIndex = findPeerIndex(memberIndex);
+        if (acceptsInput(peerIndex)) {
+            core.handlePeerConnected(peerIndex);
+        }
+    }
+
+    void handleMessage(int memberIndex, VerifiedMessage message) {
+        int peerIndex = findPeerIndex(memberIndex);
+        if (acceptsInput(peerIndex)) {
+            decorator.observeMessage(peerIndex, message);
+            core.handleMessage(peerIndex, message);
+        }
+    }
+
+    /** Returns when to call it again. */
+    long runStep() {
+        long deadlineMillis = core.runStep();
+        BlockChain chain = core.getChain();
+        ChangeState change = chain.getCertifiedChange();
+        if (!change.equals(syncedChange)) {
+            syncedChange = change;
+            if (!change.equals(ChangeState.INITIAL)) {
+                runWhenDurable(() -> driver.updateState(change));
+            }
+        }
+        if (!isErasureRequested
+                && getNumber() > 0
+                && (chain.getCertifiedHeight() > epoch.startHeight() || isRemovedFrom(epoch.committee()))) {
+            isErasureRequested = true;
+            runWhenDurable(driver::eraseEarlierEpochs);
+        }
+        return Math.min(deadlineMillis, driver.runStep());
+    }
+
+    void stop() {
+        isStopped = true;
+        core.stop();
+    }
+
+    EpochStatus getStatus() {
+        return new EpochStatus(epoch, getRole(), core.getChain().getCertifiedChange(), isUnconfirmed());
+    }
+
+    private EpochStatus.Role getRole() {
+        StartRecord start = core.getChain().getCertifiedChange().start();
+        if (isRemovedFrom(context.proofs().getChain().getNewest().committee())) {
+            return EpochStatus.Role.RETIRED;
+        } else if (findPeerIndex(context.ownMemberIndex()) < 0) {
+            return EpochStatus.Role.JOINING;
+        } else if (!isVoting()) {
+            return EpochStatus.Role.OBSERVING;
+        }
+        return start != null && isRemovedFrom(start.proposal().committee())
+                ? EpochStatus.Role.LEAVING
+                : EpochStatus.Role.VOTING;
+    }
+
+    /** A removed validator's core gets no input, so that it requests no block that its peers would refuse. */
+    private boolean acceptsInput(int peerIndex) {
+        return peerIndex >= 0 && !isStopped && (isVoting() || !isRemovedFrom(epoch.committee()));
+    }
+
+    private boolean isRemovedFrom(Committee committee) {
+        return context.ownMemberIndex() < committee.nextMemberIndex()
+                && committee.findMember(context.ownMemberIndex()) == null;
+    }
+
+    private boolean isUnconfirmed() {
+        return !core.getSigningState().isConfirmed(core.getChain().getCertifiedHeight());
+    }
+
+    /** The driver of an epoch that has ended has nothing left to do. */
+    private void runWhenDurable(Runnable driverAction) {
+        context.ports().store().requestSync(() -> {
+            if (!isStopped && context.proofs().getChain().getNewest().getNumber() == getNumber()) {
+                driverAction.run();
+            }
+        });
+    }
+
+    private @Nullable String findReadinessObstacle(Committee next) {
+        CoreStatus status = core.getStatus();
+        // An observing or muted member cannot recover in this epoch, and already counts among the faulty ones.
+        boolean mustBeConfirmed = getRole() == EpochStatus.Role.JOINING
+                || (isVoting() && !status.maintenance().isMuted());
+        if (mustBeConfirmed && isUnconfirmed()) {
+            return "its signing record is missing or is being recovered";
+        }
+        if (status.clusterHeight() > status.certifiedHeight() + MAX_READY_LAG_BLOCKS) {
+            return "it is more than blockCount=" + MAX_READY_LAG_BLOCKS + " behind the cluster";
+        }
+        long connectionCount = next.listRecipients().stream()
+                .map(Member::memberIndex)
+                .filter(index -> index != context.ownMemberIndex()
+                        && context.ports().network().getSendCapacityBytes(index) > 0)
+                .count();
+        return connectionCount >= next.getQuorumSize() - 1
+                ? null
+                : "it has connectionCount=%s to the next committee; expected at least %s"
+                        .formatted(connectionCount, next.getQuorumSize() - 1);
+    }
+}

@@ -146,8 +146,7 @@ public final class ConsensusCore implements EpochCore {
                 committee, state.getHistory(), ports.store(), settings.tuning().unitCacheBytes());
         pendingUnits = new PendingUnits(committee, settings.tuning().pendingUnitBytes());
         ParentResolver resolver = new ParentResolver(graph, pendingUnits);
-        admission = new UnitAdmission(
-                committee.parameters(), graph, pendingUnits, resolver, ports, new AdmissionListener());
+        admission = new UnitAdmission(committee, graph, pendingUnits, resolver, ports, new AdmissionListener());
         forks = new ForkRegistry(settings.validatorIndex(), ports);
         certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
         alertSender = new AlertSender(context, graph, forks, certificates, shareOffenders);

@@ -24,6 +24,7 @@ import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.unit.UnitPayload;
 
@@ -48,7 +49,7 @@ class MessageFuzzTest {
     void fuzzEnvelope(byte[] input) throws Exception {
         FuzzSupport.checkParser(input, MalformedException.class, () -> {
             Envelope envelope = Envelope.decode(Bytes.wrap(input));
-            envelope.checkLimits(SampleValues.GENESIS.parameters());
+            envelope.checkLimits(SampleValues.GENESIS.parameters(), Committee.NEWEST_PROTOCOL_VERSION);
             // The core calls this on a worker, where any exception would stop the validator.
             assertThatCode(() -> REGISTRY.verifyEnvelope(envelope)).doesNotThrowAnyException();
         });
@@ -60,7 +61,8 @@ class MessageFuzzTest {
         FuzzSupport.checkParser(
                 input,
                 MalformedException.class,
-                () -> UnitPayload.parseEnvelopes(Bytes.wrap(input), SampleValues.GENESIS.parameters()));
+                () -> UnitPayload.parseEnvelopes(
+                        Bytes.wrap(input), SampleValues.GENESIS.parameters(), Committee.NEWEST_PROTOCOL_VERSION));
     }
 
     @MethodSource("listCheckpoints")

@@ -84,6 +84,23 @@ class WireVectorsTest {
     }
 
     @Test
+    void computesTheEnvelopeWithDeadlines() {
+        List<Long> deadlines = vectors.at("/deadline_envelope/deadlines")
+                .valueStream()
+                .map(JsonNode::asLong)
+                .toList();
+        Envelope unsigned = Envelope.createUnsigned(
+                EntryKind.INSTRUCTION,
+                true,
+                gateway.toIdentity().computeId(),
+                vectors.at("/envelope/first_sequence").asLong(),
+                getPayloads(),
+                deadlines);
+        assertThat(unsigned.copyWithSignature(context, gatewayKey).getEncoded())
+                .isEqualTo(getBytes("/deadline_envelope/encoded"));
+    }
+
+    @Test
     void acceptsTheCertificate() throws CertificateException {
         X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
                 .generateCertificate(

@@ -3,6 +3,7 @@ package org.nauset.cli.client;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -45,6 +46,7 @@ final class LineSubmitter {
     private final PayloadReader input;
     private final StandardOutput output = new StandardOutput();
     private final Duration timeout;
+    private final @Nullable Duration lifetime;
     private final BlockingQueue<SubmittedLine> pendingLines = new ArrayBlockingQueue<>(MAX_PENDING_LINES);
     private final CountDownLatch printingEnd = new CountDownLatch(1);
 
@@ -58,14 +60,19 @@ final class LineSubmitter {
     private boolean isStopped;
     private boolean isReported;
 
-    /** @param highestFinalSequence of the gateway's receipts so far, whichever process submitted it; or -1 */
+    /**
+     * @param highestFinalSequence of the gateway's receipts so far, whichever process submitted it; or -1
+     * @param lifetime the time from a line's submission to its deadline, or null for no deadline
+     */
     LineSubmitter(
             Gateway gateway,
             GatewayClaim claim,
             long nextSequence,
             LongSupplier highestFinalSequence,
             PayloadReader input,
-            Duration timeout) {
+            Duration timeout,
+            @Nullable Duration lifetime) {
+        this.lifetime = lifetime;
         this.gateway = gateway;
         this.claim = claim;
         this.nextSequence = nextSequence;
@@ -114,6 +121,12 @@ final class LineSubmitter {
                     output.writeLine(ReceiptJson.formatReceipt(outcome.receipt()));
                     unflushedLines.add(line);
                 });
+            } else if (outcome.status() == Outcome.Status.EXPIRED) {
+                // The line stays in the report, which names it as never final.
+                writeOutput(() -> output.writeLine(ReceiptJson.formatReceipt(outcome.receipt())));
+                if (!hasFailed()) {
+                    stopSubmitting("line " + lineNumber + " has expired");
+                }
             } else if (!hasFailed()) {
                 stopSubmitting(
                         outcome.status() == Outcome.Status.REVOKED
@@ -201,7 +214,8 @@ final class LineSubmitter {
         if (highestFinalSequence.getAsLong() >= nextSequence) {
             throw new CommandException(describeConflict(highestFinalSequence.getAsLong()));
         }
-        SubmittedLine line = new SubmittedLine(input.getLineNumber(), gateway.submit(payload));
+        Instant deadline = lifetime == null ? null : Instant.now().plus(lifetime);
+        SubmittedLine line = new SubmittedLine(input.getLineNumber(), gateway.submit(payload, deadline));
         nextSequence = line.submission().sequence() + 1;
         report.addLine(line);
         return line;

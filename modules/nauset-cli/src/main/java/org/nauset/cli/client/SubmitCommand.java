@@ -3,6 +3,7 @@ package org.nauset.cli.client;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
@@ -38,12 +39,23 @@ public final class SubmitCommand implements Callable<Integer> {
     @Option(names = "--base64", description = "Each line is one payload in Base64, for binary or multi-line payloads.")
     boolean isBase64;
 
+    @Option(
+            names = "--expire-after-seconds",
+            paramLabel = "S",
+            description = "Signs a deadline, S seconds after each line is submitted. Default: none.")
+    @Nullable
+    Integer lifetimeSeconds;
+
     private final AtomicLong highestFinalSequence = new AtomicLong(-1);
 
     @Override
     public Integer call() throws InterruptedException {
         Duration timeout = Duration.ofSeconds(
                 MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+        Duration lifetime = lifetimeSeconds == null
+                ? null
+                : Duration.ofSeconds(
+                        MalformedException.checkRange("expire_after_seconds", lifetimeSeconds, 1, Integer.MAX_VALUE));
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
@@ -54,7 +66,7 @@ public final class SubmitCommand implements Callable<Integer> {
                 GatewayStart start = GatewayStart.discover(context, credentials, timeout);
                 try (Gateway gateway = Gateway.open(context, credentials, settings, start, this::recordReceipt)) {
                     LineSubmitter submitter = new LineSubmitter(
-                            gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout);
+                            gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout, lifetime);
                     return submitter.submitLines() ? ExitCode.OK : ExitCode.SOFTWARE;
                 }
             }

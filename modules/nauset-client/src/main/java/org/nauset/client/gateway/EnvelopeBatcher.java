@@ -44,10 +44,11 @@ final class EnvelopeBatcher {
         if (instruction.envelope != null || batch.contains(instruction)) {
             return;
         }
-        int sizeBytes = Integer.BYTES + instruction.getPayloadBytes();
+        int sizeBytes = (instruction.hasDeadline() ? Long.BYTES : 0) + Integer.BYTES + instruction.getPayloadBytes();
         if (!batch.isEmpty()
                 && (batch.size() == settings.maxEnvelopeInstructions()
                         || batchBytes + sizeBytes > maxBatchBytes
+                        || batch.get(0).hasDeadline() != instruction.hasDeadline()
                         || batch.get(0).sequence + batch.size() != instruction.sequence)) {
             closeBatch();
         }
@@ -71,7 +72,7 @@ final class EnvelopeBatcher {
             releaseHandler.accept(previous);
         }
         instruction.envelope =
-                createEnvelope(EntryKind.CANCELLATION, false, instruction.sequence, List.of(Bytes.EMPTY));
+                createEnvelope(EntryKind.CANCELLATION, false, instruction.sequence, List.of(Bytes.EMPTY), List.of());
     }
 
     /** Returns the envelopes of everything added since the previous call. */
@@ -88,20 +89,23 @@ final class EnvelopeBatcher {
         }
         List<Bytes> payloads = new ArrayList<>(batch.size());
         batch.forEach(instruction -> payloads.add(Objects.requireNonNull(instruction.payload)));
+        List<Long> deadlines = batch.get(0).hasDeadline()
+                ? batch.stream().map(instruction -> instruction.deadlineMillis).toList()
+                : List.of();
         PendingEnvelope envelope =
-                createEnvelope(EntryKind.INSTRUCTION, settings.isOrdered(), batch.get(0).sequence, payloads);
+                createEnvelope(EntryKind.INSTRUCTION, settings.isOrdered(), batch.get(0).sequence, payloads, deadlines);
         batch.forEach(instruction -> instruction.envelope = envelope);
         batch.clear();
         batchBytes = 0;
     }
 
     private PendingEnvelope createEnvelope(
-            EntryKind kind, boolean isOrdered, long firstSequence, List<Bytes> payloads) {
+            EntryKind kind, boolean isOrdered, long firstSequence, List<Bytes> payloads, List<Long> deadlines) {
         Envelope previous = lastCreated;
         // A continuation lets the validator merge the two envelopes under one signature.
         lastCreated = previous != null && previous.getKind() == kind && previous.getEndSequence() == firstSequence
-                ? previous.createUnsignedContinuation(payloads)
-                : Envelope.createUnsigned(kind, isOrdered, gatewayId, firstSequence, payloads);
+                ? previous.createUnsignedContinuation(payloads, deadlines)
+                : Envelope.createUnsigned(kind, isOrdered, gatewayId, firstSequence, payloads, deadlines);
         PendingEnvelope envelope = new PendingEnvelope(lastCreated);
         created.add(envelope);
         return envelope;

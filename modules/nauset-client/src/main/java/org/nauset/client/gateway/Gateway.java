@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -31,13 +33,13 @@ import org.nauset.protocol.grpc.ErrorCode;
 public final class Gateway implements AutoCloseable {
     private final InstructionTable table;
     private final GatewayDriver driver;
-    private final int maxPayloadBytes;
+    private final ProtocolParameters parameters;
     private final List<Submission> resumedSubmissions = new ArrayList<>();
 
     private Gateway(ProtocolParameters parameters, InstructionTable table, GatewayDriver driver) {
         this.table = table;
         this.driver = driver;
-        maxPayloadBytes = parameters.maxPayloadBytes();
+        this.parameters = parameters;
     }
 
     /**
@@ -66,13 +68,19 @@ public final class Gateway implements AutoCloseable {
         InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
         GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
         Gateway gateway = new Gateway(parameters, table, driver);
-        start.resentPayloads().values().forEach(gateway::checkPayload);
+        start.resentPayloads()
+                .forEach((sequence, payload) ->
+                        gateway.checkPayload(payload, start.resentDeadlines().get(sequence)));
         Set<Long> openSequences = new TreeSet<>(start.resentPayloads().keySet());
         openSequences.addAll(start.cancelledSequences());
         // The table is complete before the receipt stream starts, or a receipt could miss its instruction.
         List<PendingInstruction> resumed = openSequences.stream()
-                .map(sequence -> table.addInstruction(
-                        new PendingInstruction(sequence, start.resentPayloads().get(sequence), true, false)))
+                .map(sequence -> table.addInstruction(new PendingInstruction(
+                        sequence,
+                        start.resentPayloads().get(sequence),
+                        convertDeadline(start.resentDeadlines().get(sequence)),
+                        true,
+                        false)))
                 .toList();
         driver.start();
         for (PendingInstruction instruction : resumed) {
@@ -93,12 +101,27 @@ public final class Gateway implements AutoCloseable {
     }
 
     /**
+     * Like {@link #submit(Bytes)}, but the instruction is never final in a block with a time after deadline; its outcome is
+     * then EXPIRED. A FINAL receipt can still arrive later. Validators refuse it until protocol version 2 is active.
+     *
+     * @param deadline null for none. A resent sequence number must keep its deadline.
+     */
+    public Submission submit(Bytes payload, @Nullable Instant deadline) {
+        return submit(payload, deadline, sequence -> {});
+    }
+
+    /**
      * Like {@link #submit(Bytes)}, and calls sequenceRecorder on this thread before anything is signed, so that the
      * application can save the number. If it throws, the number is cancelled and the exception propagates.
      */
     public Submission submit(Bytes payload, LongConsumer sequenceRecorder) {
-        checkPayload(payload);
-        PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload));
+        return submit(payload, null, sequenceRecorder);
+    }
+
+    /** Combines {@link #submit(Bytes, Instant)} and {@link #submit(Bytes, LongConsumer)}. */
+    public Submission submit(Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
+        checkPayload(payload, deadline);
+        PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload), convertDeadline(deadline));
         boolean isRecorded = false;
         try {
             sequenceRecorder.accept(instruction.sequence);
@@ -116,9 +139,15 @@ public final class Gateway implements AutoCloseable {
      * @throws ClientException like {@link #submit(Bytes)}, or BEYOND_WINDOW
      */
     public Submission submit(long sequence, Bytes payload) {
+        return submit(sequence, payload, null);
+    }
+
+    /** Combines {@link #submit(long, Bytes)} and {@link #submit(Bytes, Instant)}. */
+    public Submission submit(long sequence, Bytes payload, @Nullable Instant deadline) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
-        checkPayload(payload);
-        PendingInstruction instruction = table.addSupplied(sequence, GatewayStart.copyPayload(payload));
+        checkPayload(payload, deadline);
+        PendingInstruction instruction =
+                table.addSupplied(sequence, GatewayStart.copyPayload(payload), convertDeadline(deadline));
         driver.addRequest(instruction, false);
         return instruction.toSubmission();
     }
@@ -165,7 +194,21 @@ public final class Gateway implements AutoCloseable {
                 ErrorCode.UNAVAILABLE, "the gateway is closed; instructions already submitted may still become final"));
     }
 
-    private void checkPayload(Bytes payload) {
+    private static long convertDeadline(@Nullable Instant deadline) {
+        if (deadline == null) {
+            return Envelope.NO_DEADLINE;
+        }
+        Instant latest = Instant.ofEpochMilli(ByteReader.MAX_COUNTER);
+        if (deadline.isBefore(Instant.EPOCH) || deadline.isAfter(latest)) {
+            throw new IllegalArgumentException(
+                    "deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + latest);
+        }
+        return deadline.toEpochMilli();
+    }
+
+    private void checkPayload(Bytes payload, @Nullable Instant deadline) {
+        int framingBytes = Envelope.OVERHEAD_BYTES + Integer.BYTES + (deadline == null ? 0 : Long.BYTES);
+        int maxPayloadBytes = Math.min(parameters.maxPayloadBytes(), parameters.maxEnvelopeBytes() - framingBytes);
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

@@ -2,6 +2,7 @@ package org.nauset.client.gateway;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import org.nauset.client.ClientContext;
@@ -18,9 +19,14 @@ import org.nauset.protocol.encoding.Bytes;
  * @param nextSequence above every sequence number ever assigned
  * @param resentPayloads the open instructions to submit again, by sequence number
  * @param cancelledSequences the open instructions to cancel; their outcome tells whether they were final already
+ * @param resentDeadlines the original deadline of each resent instruction that has one
  */
 public record GatewayStart(
-        long nextOrdinal, long nextSequence, Map<Long, Bytes> resentPayloads, Set<Long> cancelledSequences) {
+        long nextOrdinal,
+        long nextSequence,
+        Map<Long, Bytes> resentPayloads,
+        Set<Long> cancelledSequences,
+        Map<Long, Instant> resentDeadlines) {
 
     /** For a key that has never submitted. */
     public static final GatewayStart FIRST_USE = new GatewayStart(0, 0, Map.of(), Set.of());
@@ -36,6 +42,16 @@ public record GatewayStart(
         for (long sequence : cancelledSequences) {
             checkBelow("cancelledSequence", sequence, nextSequence);
         }
+        resentDeadlines = Map.copyOf(resentDeadlines);
+        if (!resentPayloads.keySet().containsAll(resentDeadlines.keySet())) {
+            throw new IllegalArgumentException("resentDeadlines has a sequence number that resentPayloads lacks");
+        }
+    }
+
+    /** For instructions without deadlines. */
+    public GatewayStart(
+            long nextOrdinal, long nextSequence, Map<Long, Bytes> resentPayloads, Set<Long> cancelledSequences) {
+        this(nextOrdinal, nextSequence, resentPayloads, cancelledSequences, Map.of());
     }
 
     /**

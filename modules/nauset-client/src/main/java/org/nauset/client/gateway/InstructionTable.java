@@ -12,6 +12,7 @@ import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The open instructions of one gateway: the only state that application threads and the event loop share. */
@@ -39,21 +40,23 @@ final class InstructionTable {
     }
 
     /** Assigns the next sequence number. */
-    synchronized PendingInstruction addNext(Bytes payload) {
+    synchronized PendingInstruction addNext(Bytes payload, long deadlineMillis) {
         checkCapacity(nextSequence);
-        return addInstruction(new PendingInstruction(nextSequence, payload, false, false));
+        return addInstruction(new PendingInstruction(nextSequence, payload, deadlineMillis, false, false));
     }
 
-    /** Returns the open instruction with this number if it has the same payload. */
-    synchronized PendingInstruction addSupplied(long sequence, Bytes payload) {
+    /** Returns the open instruction with this number if it has the same payload and deadline. */
+    synchronized PendingInstruction addSupplied(long sequence, Bytes payload, long deadlineMillis) {
         PendingInstruction existing = instructions.get(sequence);
         if (existing == null) {
             checkWindow(sequence);
             checkCapacity(sequence);
-            return addInstruction(new PendingInstruction(sequence, payload, true, sequence < nextSequence));
+            return addInstruction(
+                    new PendingInstruction(sequence, payload, deadlineMillis, true, sequence < nextSequence));
         }
-        if (!payload.equals(existing.payload)) {
-            throw new IllegalArgumentException("sequence=" + sequence + " is in flight with another payload");
+        if (!payload.equals(existing.payload) || deadlineMillis != existing.deadlineMillis) {
+            throw new IllegalArgumentException(
+                    "sequence=" + sequence + " is in flight with another payload or deadline");
         }
         return existing;
     }
@@ -65,7 +68,8 @@ final class InstructionTable {
         PendingInstruction existing = instructions.get(sequence);
         return existing != null
                 ? existing
-                : addInstruction(new PendingInstruction(sequence, null, true, sequence < nextSequence));
+                : addInstruction(
+                        new PendingInstruction(sequence, null, Envelope.NO_DEADLINE, true, sequence < nextSequence));
     }
 
     synchronized PendingInstruction addInstruction(PendingInstruction instruction) {

@@ -12,6 +12,8 @@ public record Outcome(Status status, Receipt receipt) {
         /** The gateway's revocation became final first; the receipt is the revocation's. */
         REVOKED,
         /** Another payload, signed with the same key, took the sequence number. */
-        CONFLICT
+        CONFLICT,
+        /** It was ordered in a block with a time after its deadline; the receipt is that of a cancellation. */
+        EXPIRED
     }
 }

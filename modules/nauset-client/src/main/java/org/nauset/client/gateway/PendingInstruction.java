@@ -6,12 +6,16 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 
 /** An assigned sequence number without an outcome. After its creation only the event loop uses it. */
 final class PendingInstruction {
     final long sequence;
     /** Null if the sequence number is only being cancelled. */
     final @Nullable Bytes payload;
+
+    /** Envelope.NO_DEADLINE if there is none. */
+    final long deadlineMillis;
     /** True if the application chose the number, or an earlier process did; an old receipt is then its own. */
     final boolean isSupplied;
     /** True if the number may have become final at an ordinal that the receipt stream has passed. */
@@ -23,7 +27,9 @@ final class PendingInstruction {
 
     boolean isPayloadSigned;
 
-    PendingInstruction(long sequence, @Nullable Bytes payload, boolean isSupplied, boolean needsLookup) {
+    PendingInstruction(
+            long sequence, @Nullable Bytes payload, long deadlineMillis, boolean isSupplied, boolean needsLookup) {
+        this.deadlineMillis = deadlineMillis;
         this.sequence = sequence;
         this.payload = payload;
         this.isSupplied = isSupplied;
@@ -34,6 +40,10 @@ final class PendingInstruction {
         return payload == null ? 0 : payload.getLength();
     }
 
+    boolean hasDeadline() {
+        return deadlineMillis != Envelope.NO_DEADLINE;
+    }
+
     Submission toSubmission() {
         return new Submission(sequence, outcome);
     }
@@ -41,6 +51,11 @@ final class PendingInstruction {
     /** @param receipt the receipt of this sequence number, or of the gateway's revocation */
     Outcome createOutcome(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
+        if (leaf.isExpiry()) {
+            // Otherwise another process has signed this number with an earlier deadline.
+            boolean isOwn = payload == null || receipt.checkpoint().header().timestampMillis() > deadlineMillis;
+            return new Outcome(isOwn ? Outcome.Status.EXPIRED : Outcome.Status.CONFLICT, receipt);
+        }
         if (leaf.kind() != EntryKind.INSTRUCTION) {
             return new Outcome(
                     leaf.kind() == EntryKind.CANCELLATION ? Outcome.Status.CANCELLED : Outcome.Status.REVOKED, receipt);

@@ -10,7 +10,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.file.JsonDocuments;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 
 /** A receipt as one line of JSON. Verification covers every field. */
 public final class ReceiptJson {
@@ -65,7 +65,7 @@ public final class ReceiptJson {
         MalformedException.checkRange("height", line.height(), header.height(), header.height());
         MalformedException.checkRange(
                 "timestamp", line.timestamp(), header.timestampMillis(), header.timestampMillis());
-        MalformedException.checkRange("member", line.member(), 0, Genesis.MAX_VALIDATOR_COUNT - 1L);
+        MalformedException.checkRange("member", line.member(), 0, Member.MAX_MEMBER_COUNT - 1L);
         EntryLeaf leaf = new EntryLeaf(
                 line.position(),
                 line.kind(),

@@ -1,5 +1,6 @@
 package org.nauset.client.fake;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ public final class FakeLedger {
 
     private record Queued(Envelope envelope, long dueNanos, Consumer<ErrorCode> resultHandler) {}
 
+    private long blockTimestampMillis;
     private final SigningContext context;
     private final SigningKey checkpointKey;
     private final Map<Digest, ClientState> clients = new HashMap<>();
@@ -75,6 +77,7 @@ public final class FakeLedger {
     synchronized boolean createBlock(int maxCount) {
         int firstPosition = entries.size();
         long nowNanos = System.nanoTime();
+        blockTimestampMillis = Instant.now().toEpochMilli();
         List<Queued> due = queue.stream()
                 .filter(queued -> queued.dueNanos() - nowNanos <= 0)
                 .limit(maxCount)
@@ -94,7 +97,7 @@ public final class FakeLedger {
                 added.stream().mapToLong(entry -> entry.payload().getLength()).sum(),
                 tree.getRoot(),
                 Digest.ZERO,
-                System.currentTimeMillis(),
+                blockTimestampMillis,
                 Digest.ZERO,
                 0);
         Bytes signature = Bytes.wrap(checkpointKey.sign(Checkpoint.createMessage(context, header.computeDigest())));
@@ -136,13 +139,13 @@ public final class FakeLedger {
     }
 
     private void addEntry(ClientState client, Envelope envelope, int index) {
-        entries.add(new Entry(
+        entries.add(Entry.create(
                 entries.size(),
-                envelope.getKind(),
                 client.identity.memberIndex(),
                 envelope.getClientId(),
                 client.nextOrdinal++,
-                envelope.getFirstSequence() + index,
-                envelope.getPayloads().get(index)));
+                envelope,
+                index,
+                blockTimestampMillis));
     }
 }

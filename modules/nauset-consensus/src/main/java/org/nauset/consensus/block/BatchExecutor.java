@@ -92,7 +92,7 @@ final class BatchExecutor {
         }
         if (!isStarted) {
             isStarted = true;
-            draft.hasGeneratedEntries = draft.entries.addAll(ledger.revokeRemovedClients());
+            draft.hasGeneratedEntries = draft.entries.addAll(ledger.startBlock(draft.timestampMillis));
         }
         for (; unitIndex < draft.executedUnits.size(); unitIndex++) {
             if (!executeUnit(draft.executedUnits.get(unitIndex), draft)) {

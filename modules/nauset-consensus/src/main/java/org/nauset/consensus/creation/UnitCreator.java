@@ -192,7 +192,7 @@ public final class UnitCreator {
             broadcastMillis = context.getNowMillis();
             context.outbox().broadcast(new UnitMessage(List.of(), unit));
             listener.handleDurableUnit(
-                    VerifiedUnit.parseTrustedUnit(unit, context.cluster().getParameters()),
+                    VerifiedUnit.parseTrustedUnit(unit, context.cluster().getCommittee()),
                     strongParentDigests,
                     location);
         });

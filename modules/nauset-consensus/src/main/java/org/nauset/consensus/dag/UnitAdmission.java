@@ -7,7 +7,7 @@ import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
@@ -41,7 +41,7 @@ public final class UnitAdmission {
         void handleAdmittedUnit(AdmittedUnit unit);
     }
 
-    private final ProtocolParameters parameters;
+    private final Committee committee;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
     private final ParentResolver resolver;
@@ -51,13 +51,13 @@ public final class UnitAdmission {
     private long retriedQuorumRound;
 
     public UnitAdmission(
-            ProtocolParameters parameters,
+            Committee committee,
             UnitGraph graph,
             PendingUnits pendingUnits,
             ParentResolver resolver,
             CorePorts ports,
             Listener listener) {
-        this.parameters = parameters;
+        this.committee = committee;
         this.graph = graph;
         this.pendingUnits = pendingUnits;
         this.resolver = resolver;
@@ -122,7 +122,7 @@ public final class UnitAdmission {
 
     /** Admits a logged unit again, muted creators included. Only a damaged log can lack its parents. */
     public void replayUnit(ValidatorStore.LoggedUnit logged) {
-        PendingUnit pending = new PendingUnit(VerifiedUnit.parseTrustedUnit(logged.unit(), parameters), 0, 0);
+        PendingUnit pending = new PendingUnit(VerifiedUnit.parseTrustedUnit(logged.unit(), committee), 0, 0);
         if (graph.findUnit(pending.getReference()) == null
                 && resolver.findBlockingSlot(pending, logged.parentHints()) == null) {
             addLocalUnit(pending.unit, pending.strongParentDigests, logged.location());

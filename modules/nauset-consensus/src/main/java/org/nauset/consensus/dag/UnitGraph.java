@@ -123,7 +123,7 @@ public final class UnitGraph {
         VerifiedUnit cached = cachedUnits.get(unit);
         return cached != null
                 ? cached.envelopes()
-                : UnitPayload.parseEnvelopes(loadUnit(unit).payload(), committee.parameters());
+                : UnitPayload.parseEnvelopes(loadUnit(unit).payload(), committee);
     }
 
     /** The unit is in a block, so only a slow peer's fetch will need its payload again. */

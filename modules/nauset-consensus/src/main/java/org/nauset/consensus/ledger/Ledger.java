@@ -8,7 +8,6 @@ import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -33,6 +32,7 @@ public final class Ledger {
     private final ClientRegistry registry;
     private int sequenceWindow;
     private long nextPosition;
+    private long blockTimestampMillis;
 
     public Ledger(ClusterContext cluster) {
         this(cluster, MAX_GAP_COUNT / cluster.getValidatorCount());
@@ -49,13 +49,22 @@ public final class Ledger {
         sequenceWindow = cluster.getParameters().sequenceWindow();
     }
 
-    /** Returns the first entries of the next block, which revoke clients of removed members. */
-    public List<Entry> revokeRemovedClients() {
+    /** Sets the time at which deadlines are checked. Returns the block's first entries, which revoke clients of removed members. */
+    public List<Entry> startBlock(long timestampMillis) {
+        blockTimestampMillis = timestampMillis;
         List<Entry> entries = new ArrayList<>();
         ClientRecord client;
         while (entries.size() < MAX_REVOCATIONS_PER_BLOCK && (client = registry.findClientToRevoke()) != null) {
             entries.add(appendEntry(
-                    client, EntryKind.REVOCATION, 0, client.getIdentity().encode()));
+                    client,
+                    new Entry(
+                            nextPosition,
+                            EntryKind.REVOCATION,
+                            client.getIdentity().memberIndex(),
+                            client.getId(),
+                            client.getNextOrdinal(),
+                            0,
+                            client.getIdentity().encode())));
         }
         return entries;
     }
@@ -176,24 +185,19 @@ public final class Ledger {
     }
 
     private void appendEntry(Envelope envelope, int payloadIndex, ClientRecord client, EntrySink sink) {
-        sink.addEntry(
-                payloadIndex,
-                appendEntry(
-                        client,
-                        envelope.getKind(),
-                        envelope.getFirstSequence() + payloadIndex,
-                        envelope.getPayloads().get(payloadIndex)));
-    }
-
-    private Entry appendEntry(ClientRecord client, EntryKind kind, long sequence, Bytes payload) {
-        Entry entry = new Entry(
-                nextPosition++,
-                kind,
+        Entry entry = Entry.create(
+                nextPosition,
                 client.getIdentity().memberIndex(),
                 client.getId(),
                 client.getNextOrdinal(),
-                sequence,
-                payload);
+                envelope,
+                payloadIndex,
+                blockTimestampMillis);
+        sink.addEntry(payloadIndex, appendEntry(client, entry));
+    }
+
+    private Entry appendEntry(ClientRecord client, Entry entry) {
+        nextPosition++;
         registry.applyEntry(client, entry);
         return entry;
     }

@@ -66,7 +66,7 @@ public final class MessageVerifier {
             throw new MalformedException(
                     "parent list of unit=" + unit.getReference() + " differs from its control hash");
         }
-        return VerifiedUnit.parseTrustedUnit(unit, cluster.getParameters());
+        return VerifiedUnit.parseTrustedUnit(unit, cluster.getCommittee());
     }
 
     private void verifyHeader(SignedHeader signedHeader) {

@@ -2,7 +2,7 @@ package org.nauset.consensus.message;
 
 import java.util.List;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
@@ -14,8 +14,8 @@ import org.nauset.protocol.unit.UnitReference;
  */
 public record VerifiedUnit(Unit unit, List<Envelope> envelopes) {
     /** For a unit that this validator has created, or verified before it logged it. */
-    public static VerifiedUnit parseTrustedUnit(Unit unit, ProtocolParameters parameters) {
-        return new VerifiedUnit(unit, UnitPayload.parseEnvelopes(unit.payload(), parameters));
+    public static VerifiedUnit parseTrustedUnit(Unit unit, Committee committee) {
+        return new VerifiedUnit(unit, UnitPayload.parseEnvelopes(unit.payload(), committee));
     }
 
     public UnitReference getReference() {

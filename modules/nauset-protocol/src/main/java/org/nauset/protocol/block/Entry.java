@@ -6,6 +6,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 
 /** One final entry with its payload; the other fields are those of {@link EntryLeaf}. */
 public record Entry(
@@ -13,6 +14,26 @@ public record Entry(
 
     /** The encoded size without the payload. */
     public static final int OVERHEAD_BYTES = 1 + Short.BYTES + Digest.SIZE_BYTES + 2 * Long.BYTES + Integer.BYTES;
+
+    /** The entry that one payload of envelope becomes in a block with timestampMillis. Entries can share one clientId object. */
+    public static Entry create(
+            long position,
+            int memberIndex,
+            Digest clientId,
+            long ordinal,
+            Envelope envelope,
+            int payloadIndex,
+            long timestampMillis) {
+        boolean isExpired = timestampMillis > envelope.getDeadlineMillis(payloadIndex);
+        return new Entry(
+                position,
+                isExpired ? EntryKind.CANCELLATION : envelope.getKind(),
+                memberIndex,
+                clientId,
+                ordinal,
+                envelope.getFirstSequence() + payloadIndex,
+                isExpired ? Envelope.EXPIRY_MARKER : envelope.getPayloads().get(payloadIndex));
+    }
 
     /** The encoding omits the position, which follows from the block header. */
     public static Entry read(ByteReader reader, long position) {
@@ -33,6 +54,11 @@ public record Entry(
                 .writeLong(ordinal)
                 .writeLong(sequence)
                 .writeBytes(payload);
+    }
+
+    /** True if this cancellation replaces an instruction whose deadline had passed. */
+    public boolean isExpiry() {
+        return kind == EntryKind.CANCELLATION && payload.equals(Envelope.EXPIRY_MARKER);
     }
 
     public int getEncodedBytes() {

@@ -6,6 +6,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 
 /**
  * What a receipt proves about one entry.
@@ -24,6 +25,8 @@ public record EntryLeaf(
         Digest payloadDigest) {
 
     public static final int SIZE_BYTES = 3 * Long.BYTES + 1 + Short.BYTES + 2 * Digest.SIZE_BYTES;
+
+    private static final Digest EXPIRY_DIGEST = computePayloadDigest(Envelope.EXPIRY_MARKER);
 
     public static Digest computePayloadDigest(Bytes payload) {
         return Digest.compute(Domain.PAYLOAD, payload);
@@ -60,6 +63,11 @@ public record EntryLeaf(
                 .writeDigest(clientId)
                 .writeLong(ordinal)
                 .writeLong(sequence);
+    }
+
+    /** See {@link Entry#isExpiry}. */
+    public boolean isExpiry() {
+        return kind == EntryKind.CANCELLATION && payloadDigest.equals(EXPIRY_DIGEST);
     }
 
     public Digest computeDigest() {

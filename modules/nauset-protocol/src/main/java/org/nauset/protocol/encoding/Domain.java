@@ -8,6 +8,7 @@ public enum Domain {
     CLIENT_ID("client-id"),
     ENVELOPE("envelope"),
     ENVELOPE_LINK("link"),
+    DEADLINE_LINK("deadline-link"),
     PAYLOAD("payload"),
     UNIT("unit"),
     UNIT_PAYLOAD("unit-payload"),

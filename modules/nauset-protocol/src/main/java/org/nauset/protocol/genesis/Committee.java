@@ -19,8 +19,11 @@ public record Committee(
         int epoch, int protocolVersion, ProtocolParameters parameters, List<Member> members, int nextMemberIndex) {
     public static final int FIRST_PROTOCOL_VERSION = 1;
 
+    /** The first version in which an instruction can have a deadline. */
+    public static final int EXPIRY_PROTOCOL_VERSION = 2;
+
     /** The highest version that this software can run. */
-    public static final int NEWEST_PROTOCOL_VERSION = 2;
+    public static final int NEWEST_PROTOCOL_VERSION = EXPIRY_PROTOCOL_VERSION;
 
     public Committee {
         members = List.copyOf(members);

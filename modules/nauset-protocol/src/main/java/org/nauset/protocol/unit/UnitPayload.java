@@ -11,6 +11,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** The encoding of a unit's payload: frames, each preceded by its 4-byte length. A frame is an envelope, except that the first
@@ -81,14 +82,19 @@ public final class UnitPayload {
      *
      * @throws MalformedException if the framing is broken or a per-unit limit is exceeded, which invalidates the unit
      */
-    public static List<Envelope> parseEnvelopes(Bytes payload, ProtocolParameters parameters) {
+    public static List<Envelope> parseEnvelopes(Bytes payload, Committee committee) {
+        return parseEnvelopes(payload, committee.parameters(), committee.protocolVersion());
+    }
+
+    /** For a caller that knows only the rules of the unit's epoch. */
+    public static List<Envelope> parseEnvelopes(Bytes payload, ProtocolParameters parameters, int protocolVersion) {
         MalformedException.checkRange("unitBytes", payload.getLength(), 0, parameters.maxUnitBytes());
         ByteReader reader = new ByteReader(payload);
         List<Envelope> envelopes = new ArrayList<>();
         int instructionCount = 0;
         for (int frameCount = 1; reader.getRemainingBytes() > 0; frameCount++) {
             MalformedException.checkRange("unitEnvelopes", frameCount, 0, parameters.maxUnitEnvelopes());
-            Envelope envelope = decodeOrSkip(reader.readBytes(), parameters);
+            Envelope envelope = decodeOrSkip(reader.readBytes(), parameters, protocolVersion);
             if (envelope != null) {
                 envelopes.add(envelope);
                 instructionCount += envelope.getPayloads().size();
@@ -99,10 +105,10 @@ public final class UnitPayload {
         return envelopes;
     }
 
-    private static @Nullable Envelope decodeOrSkip(Bytes frame, ProtocolParameters parameters) {
+    private static @Nullable Envelope decodeOrSkip(Bytes frame, ProtocolParameters parameters, int protocolVersion) {
         try {
             Envelope envelope = Envelope.decode(frame);
-            envelope.checkLimits(parameters);
+            envelope.checkLimits(parameters, protocolVersion);
             return envelope;
         } catch (MalformedException exception) {
             return null;

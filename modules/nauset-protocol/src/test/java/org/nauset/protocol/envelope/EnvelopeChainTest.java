@@ -8,10 +8,13 @@ import org.junit.jupiter.api.Test;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.crypto.VerifyingKey;
+import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.unit.UnitPayload;
 
 /** What a validator can and cannot derive from a gateway's envelopes without its key. */
 class EnvelopeChainTest {
@@ -27,7 +30,8 @@ class EnvelopeChainTest {
         // Empty payloads make a changed kind decode as a cancellation.
         Envelope merged =
                 Envelope.mergeEnvelopes(List.of(first, first.signContinuation(context, key, parsePayloads(""))));
-        for (Envelope envelope : List.of(merged, Envelope.mergeEnvelopes(List.of(first, second, third)))) {
+        for (Envelope envelope :
+                List.of(merged, signWithDeadline(first, 99), Envelope.mergeEnvelopes(List.of(first, second, third)))) {
             assertThat(isValid(envelope.getEncoded())).isTrue();
             for (int bitIndex = 0; bitIndex < Byte.SIZE * envelope.getEncoded().getLength(); bitIndex++) {
                 byte[] changed = envelope.getEncoded().toByteArray();
@@ -59,6 +63,44 @@ class EnvelopeChainTest {
         assertThat(isValid(suffix.getEncoded())).isTrue();
         assertThat(suffix.getFirstSequence()).isEqualTo(9);
         assertThat(suffix.isOrdered()).isTrue();
+    }
+
+    @Test
+    void mergesDeadlinesOnlyWithDeadlines() {
+        Envelope earlier = signWithDeadline(first, 5);
+        Envelope later = signWithDeadline(earlier, 3);
+        assertThat(earlier.isContinuationOf(first)).isFalse();
+        assertThat(later.isContinuationOf(earlier)).isTrue();
+        Envelope merged = Envelope.mergeEnvelopes(List.of(earlier, later));
+        assertThat(isValid(merged.getEncoded())).isTrue();
+        assertThat(List.of(merged.getDeadlineMillis(0), merged.getDeadlineMillis(1)))
+                .containsExactly(5L, 3L);
+    }
+
+    @Test
+    void aDeadlineCannotBeMovedIntoThePayload() {
+        Bytes signed = signWithDeadline(first, 5).getEncoded();
+        Bytes moved = first.signContinuation(context, key, parsePayloads("0000000000000005aa"))
+                .getEncoded();
+        int signatureOffset = signed.getLength() - Envelope.SIGNATURE_BYTES;
+        Bytes forged = new ByteWriter()
+                .writeFixedBytes(moved.slice(0, signatureOffset))
+                .writeFixedBytes(signed.slice(signatureOffset, Envelope.SIGNATURE_BYTES))
+                .toBytes();
+        assertThat(Envelope.decode(forged).verifySignature(context, publicKey)).isFalse();
+    }
+
+    @Test
+    void aUnitOfProtocolVersion1SkipsAnEnvelopeWithADeadline() {
+        Bytes payload = UnitPayload.encode(List.of(first, signWithDeadline(first, 5)));
+        ProtocolParameters parameters = ProtocolParameters.createDefaults(4);
+        assertThat(UnitPayload.parseEnvelopes(payload, parameters, 1)).hasSize(1);
+        assertThat(UnitPayload.parseEnvelopes(payload, parameters, 2)).hasSize(2);
+    }
+
+    private Envelope signWithDeadline(Envelope previous, long deadlineMillis) {
+        return previous.createUnsignedContinuation(parsePayloads("aa"), List.of(deadlineMillis))
+                .copyWithSignature(context, key);
     }
 
     private Envelope signEnvelope(long firstSequence, String... hexPayloads) {

@@ -14,6 +14,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 class EnvelopeValidityTest {
@@ -78,14 +79,14 @@ class EnvelopeValidityTest {
                 parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES - 2 * Integer.BYTES - maximal.getLength();
 
         signEnvelope(EntryKind.INSTRUCTION, 0, List.of(maximal, samples.createBytes(remainingBytes)))
-                .checkLimits(parameters);
+                .checkLimits(parameters, Committee.NEWEST_PROTOCOL_VERSION);
         assertThatThrownBy(() -> signEnvelope(
                                 EntryKind.INSTRUCTION, 0, List.of(maximal, samples.createBytes(remainingBytes + 1)))
-                        .checkLimits(parameters))
+                        .checkLimits(parameters, Committee.NEWEST_PROTOCOL_VERSION))
                 .hasMessageContaining("envelopeBytes=");
         assertThatThrownBy(() -> signEnvelope(
                                 EntryKind.INSTRUCTION, 0, List.of(samples.createBytes(maximal.getLength() + 1)))
-                        .checkLimits(parameters))
+                        .checkLimits(parameters, Committee.NEWEST_PROTOCOL_VERSION))
                 .hasMessageContaining("payloadBytes=");
     }
 

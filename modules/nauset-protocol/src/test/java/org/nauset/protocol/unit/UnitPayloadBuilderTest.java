@@ -15,6 +15,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 class UnitPayloadBuilderTest {
@@ -32,7 +33,8 @@ class UnitPayloadBuilderTest {
         UnitPayloadBuilder builder =
                 fillUnit(List.of(first.get(0), second.get(0), first.get(1), first.get(3), second.get(1), first.get(4)));
 
-        List<Envelope> merged = UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS);
+        List<Envelope> merged =
+                UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION);
 
         assertThat(builder.getEnvelopeIndexes()).containsExactly(0, 1, 0, 2, 1, 2);
         assertThat(merged).extracting(Envelope::getFirstSequence).containsExactly(0L, 0L, 3L);
@@ -62,7 +64,7 @@ class UnitPayloadBuilderTest {
             byte[] changed = encoded.toByteArray();
             changed[index] ^= 1;
             Bytes payload = new ByteWriter().writeBytes(Bytes.wrap(changed)).toBytes();
-            assertThat(UnitPayload.parseEnvelopes(payload, PARAMETERS))
+            assertThat(UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION))
                     .as("index=%d", index)
                     .noneMatch(envelope -> envelope.verifySignature(CONTEXT, PUBLIC_KEY));
         }
@@ -75,7 +77,8 @@ class UnitPayloadBuilderTest {
             List<Envelope> offered = signChain(1, payloadBytes == 20_000 ? 20 : 2100, payloadBytes);
             long addedCount = offered.stream().takeWhile(builder::addEnvelope).count();
 
-            List<Envelope> merged = UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS);
+            List<Envelope> merged =
+                    UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION);
 
             assertThat(addedCount).isBetween(PARAMETERS.maxUnitBytes() / 20_200L, offered.size() - 1L);
             assertThat(merged.stream()
@@ -93,7 +96,8 @@ class UnitPayloadBuilderTest {
 
         assertThat(payload.slice(0, 12))
                 .isEqualTo(new ByteWriter().writeInt(8).writeLong(1234).toBytes());
-        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS)))
+        assertThat(UnitPayload.encode(
+                        UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION)))
                 .isEqualTo(builder.encodePayload());
     }
 

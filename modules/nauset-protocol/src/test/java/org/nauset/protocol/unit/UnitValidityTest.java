@@ -17,6 +17,7 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 class UnitValidityTest {
@@ -74,9 +75,11 @@ class UnitValidityTest {
                 .writeFixedBytes(payload)
                 .toBytes();
 
-        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS)))
+        assertThat(UnitPayload.encode(
+                        UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION)))
                 .isEqualTo(payload);
-        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(extended, PARAMETERS)))
+        assertThat(UnitPayload.encode(
+                        UnitPayload.parseEnvelopes(extended, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION)))
                 .isEqualTo(payload);
     }
 
@@ -93,7 +96,9 @@ class UnitValidityTest {
         int maxEnvelopeCount = PARAMETERS.maxUnitInstructions() / 256;
 
         assertThat(UnitPayload.parseEnvelopes(
-                        UnitPayload.encode(Collections.nCopies(maxEnvelopeCount, maximal)), PARAMETERS))
+                        UnitPayload.encode(Collections.nCopies(maxEnvelopeCount, maximal)),
+                        PARAMETERS,
+                        Committee.NEWEST_PROTOCOL_VERSION))
                 .hasSize(maxEnvelopeCount);
         assertInvalid(UnitPayload.encode(Collections.nCopies(maxEnvelopeCount + 1, maximal)), "unitInstructions=");
         assertInvalid(Bytes.wrap(new byte[Integer.BYTES * (PARAMETERS.maxUnitEnvelopes() + 1)]), "unitEnvelopes=");
@@ -121,7 +126,7 @@ class UnitValidityTest {
     }
 
     private static void assertInvalid(Bytes payload, String expectedText) {
-        assertThatThrownBy(() -> UnitPayload.parseEnvelopes(payload, PARAMETERS))
+        assertThatThrownBy(() -> UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining(expectedText);
     }

@@ -177,11 +177,11 @@ public final class BlockRecords {
         for (EntrySource source : sources) {
             Unit unit = Objects.requireNonNull(units.get(source.unitLocation()));
             int instructionIndex = 0;
-            for (Envelope envelope : UnitPayload.parseEnvelopes(unit.payload(), rules.parameters())) {
+            for (Envelope envelope :
+                    UnitPayload.parseEnvelopes(unit.payload(), rules.parameters(), rules.protocolVersion())) {
                 for (int payloadIndex = 0; payloadIndex < envelope.getPayloads().size(); payloadIndex++) {
                     if (source.includedInstructions().get(instructionIndex++)) {
-                        entries.add(readBuiltEntry(
-                                reader, header.firstPosition() + entries.size(), envelope, payloadIndex));
+                        entries.add(readBuiltEntry(reader, header, entries.size(), envelope, payloadIndex));
                     }
                 }
             }
@@ -194,18 +194,19 @@ public final class BlockRecords {
         return sources.stream().mapToLong(EntrySource::unitLocation).sorted().toArray();
     }
 
-    private static Entry readBuiltEntry(ByteReader reader, long position, Envelope envelope, int payloadIndex) {
+    private static Entry readBuiltEntry(
+            ByteReader reader, BlockHeader header, int entryIndex, Envelope envelope, int payloadIndex) {
         long sequence = envelope.getFirstSequence() + payloadIndex;
         int memberIndex = (int) Varints.readVarint(reader);
         long ordinal = sequence + Varints.readVarint(reader);
-        return new Entry(
-                position,
-                envelope.getKind(),
+        return Entry.create(
+                header.firstPosition() + entryIndex,
                 memberIndex,
                 envelope.getClientId(),
                 ordinal,
-                sequence,
-                envelope.getPayloads().get(payloadIndex));
+                envelope,
+                payloadIndex,
+                header.timestampMillis());
     }
 
     private static void writePrefix(BlockContent block, List<EntrySource> sources, ByteWriter writer) {

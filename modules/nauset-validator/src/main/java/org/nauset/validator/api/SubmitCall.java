@@ -15,6 +15,7 @@ import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -239,7 +240,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
 
     private @Nullable ApiError findCallError(Envelope envelope, @Nullable ApiError statusError) {
         try {
-            envelope.checkLimits(context.genesis().parameters());
+            envelope.checkLimits(context.genesis().parameters(), Committee.FIRST_PROTOCOL_VERSION);
         } catch (MalformedException exception) {
             return createMalformedError(exception);
         }

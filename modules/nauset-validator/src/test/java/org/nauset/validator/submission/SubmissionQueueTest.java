@@ -21,6 +21,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.UnitPayload;
@@ -143,7 +144,9 @@ final class SubmissionQueueTest {
         int takenCount = 0;
         while (!queue.isEmpty()) {
             takenCount += UnitPayload.parseEnvelopes(
-                            UnitPayload.encode(queue.takeEnvelopes(ancestry)), GENESIS.parameters())
+                            UnitPayload.encode(queue.takeEnvelopes(ancestry)),
+                            GENESIS.parameters(),
+                            Committee.NEWEST_PROTOCOL_VERSION)
                     .size();
         }
         assertThat(takenCount).isEqualTo(acceptedCount).isGreaterThan(300);

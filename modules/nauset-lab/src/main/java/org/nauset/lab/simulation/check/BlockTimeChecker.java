@@ -9,6 +9,7 @@ import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
@@ -64,8 +65,9 @@ public final class BlockTimeChecker {
         long[] parentMillis = getTimestamps(header.round() - 1);
         hasLostCorrectMajority |= header.timestampMillis() > getTrueMillis() + TOLERANCE_MILLIS
                 && !hasMajority(header, parent -> parentMillis[parent] > 0 && aheadRounds[parent] < header.round() - 1);
-        int envelopeCount =
-                UnitPayload.parseEnvelopes(unit.payload(), genesis.parameters()).size();
+        int envelopeCount = UnitPayload.parseEnvelopes(
+                        unit.payload(), genesis.parameters(), Committee.NEWEST_PROTOCOL_VERSION)
+                .size();
         // A full unit may have omitted its clock frame.
         boolean isClockKnown =
                 UnitPayload.hasSpaceForClock(envelopeCount, unit.payload().getLength(), genesis.parameters());

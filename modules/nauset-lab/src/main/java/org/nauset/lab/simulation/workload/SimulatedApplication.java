@@ -134,6 +134,7 @@ final class SimulatedApplication {
                     case FINAL -> leaf.sequence() == sequence && leaf.kind() == EntryKind.INSTRUCTION && hasPayload;
                     case CONFLICT -> leaf.sequence() == sequence && leaf.kind() == EntryKind.INSTRUCTION && !hasPayload;
                     case CANCELLED -> leaf.sequence() == sequence && leaf.kind() == EntryKind.CANCELLATION;
+                    case EXPIRED -> leaf.sequence() == sequence && leaf.isExpiry();
                     case REVOKED -> leaf.kind() == EntryKind.REVOCATION && !model.isSequenceFinal(sequence);
                 };
     }

@@ -13,6 +13,7 @@ import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
@@ -120,10 +121,9 @@ class ByzantineBehaviorTest {
     /** Returns the scripted gateway's envelopes in the units that the liar has sent. */
     private List<Envelope> listLiarEnvelopes(ScriptedCluster cluster) {
         return liarUnits.values().stream()
-                .flatMap(unit ->
-                        UnitPayload.parseEnvelopes(
-                                unit.payload(), cluster.keys.getGenesis().parameters())
-                                .stream())
+                .flatMap(unit -> UnitPayload.parseEnvelopes(
+                        unit.payload(), cluster.keys.getGenesis().parameters(), Committee.NEWEST_PROTOCOL_VERSION)
+                        .stream())
                 .filter(envelope ->
                         envelope.getClientId().equals(cluster.getGateway().computeId()))
                 .toList();

@@ -12,6 +12,7 @@ import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** Validator 3 includes a copy of an envelope that an honest validator has accepted. */
@@ -28,7 +29,8 @@ class DuplicateSkippingTest {
                     && message.unit().getHeader().creator() != 3
                     && !UnitPayload.parseEnvelopes(
                                     message.unit().payload(),
-                                    cluster.keys.getGenesis().parameters())
+                                    cluster.keys.getGenesis().parameters(),
+                                    Committee.NEWEST_PROTOCOL_VERSION)
                             .isEmpty()) {
                 inclusionRounds.add(message.unit().getHeader().round());
             }

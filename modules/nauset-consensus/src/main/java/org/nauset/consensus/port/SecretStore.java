@@ -6,7 +6,7 @@ import org.nauset.protocol.encoding.Bytes;
 
 /**
  * Small named values that survive the loss of the data directory. Thread-safe. Calls block until their effect is durable,
- * and throw {@link java.io.UncheckedIOException} if it is not.
+ * and throw {@link SecretStoreException} if it is not.
  */
 public interface SecretStore {
     /** In ascending order. */

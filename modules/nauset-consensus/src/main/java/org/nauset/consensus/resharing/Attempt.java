@@ -1,6 +1,5 @@
 package org.nauset.consensus.resharing;
 
-import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.message.ResharingMessage;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Epoch;
@@ -126,7 +126,7 @@ final class Attempt {
                 prepareEpoch(state);
                 sendReadyMessage(isReady);
             }
-        } catch (UncheckedIOException exception) {
+        } catch (SecretStoreException exception) {
             // Many validators may have a read-only key directory, and stopping them would stop the cluster.
             obstacle = exception.getMessage();
         }

@@ -1,6 +1,5 @@
 package org.nauset.consensus.resharing;
 
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.message.ResharingMessage;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ChangeStatus;
@@ -240,7 +240,7 @@ public final class ChangeDriver {
         try {
             erasure.run();
             return true;
-        } catch (UncheckedIOException exception) {
+        } catch (SecretStoreException exception) {
             LOGGER.error("obsolete shares remain until the next start: {}", exception.getMessage());
             return false;
         }

@@ -1,7 +1,6 @@
 package org.nauset.validator.config;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
@@ -98,8 +98,8 @@ public final class DirectorySecretStore implements SecretStore {
         return Bytes.wrap(seed);
     }
 
-    private static UncheckedIOException createFailure(String operation, Path path, IOException cause) {
-        return new UncheckedIOException(
+    private static SecretStoreException createFailure(String operation, Path path, IOException cause) {
+        return new SecretStoreException(
                 "cannot " + operation + " " + path + ": " + ConfigException.describeFailure(cause), cause);
     }
 }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.protocol.encoding.Bytes;
 
 class DirectorySecretStoreTest {
@@ -36,7 +36,7 @@ class DirectorySecretStoreTest {
     void namesTheFileThatItCannotWrite(@TempDir Path root) throws IOException {
         Path directory = Files.createFile(root.resolve("epochs"));
         assertThatThrownBy(() -> new DirectorySecretStore(directory).writeSecret("seed", Bytes.EMPTY))
-                .isInstanceOf(UncheckedIOException.class)
+                .isInstanceOf(SecretStoreException.class)
                 .hasMessageStartingWith("cannot write " + directory.resolve("seed"));
     }
 }

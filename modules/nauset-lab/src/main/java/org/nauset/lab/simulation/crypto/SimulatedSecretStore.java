@@ -1,12 +1,11 @@
 package org.nauset.lab.simulation.crypto;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
@@ -54,7 +53,7 @@ public final class SimulatedSecretStore implements SecretStore {
 
     private void checkWritable() {
         if (isReadOnly) {
-            throw new UncheckedIOException(new IOException("the key directory is read-only"));
+            throw new SecretStoreException("the key directory is read-only", null);
         }
     }
 }

@@ -1,14 +1,16 @@
 package org.nauset.consensus.crypto;
 
+import java.util.List;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.NativeKeyDecoder;
 import org.nauset.protocol.crypto.NativeSharingScheme;
 import org.nauset.protocol.crypto.SharingScheme;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.crypto.VerifyingKey;
 
 /** The production signature schemes. */
-public final class NativeSignatureSchemes extends NativeKeyDecoder implements SignatureSchemes {
+public class NativeSignatureSchemes extends NativeKeyDecoder implements SignatureSchemes {
     public NativeSignatureSchemes() {
         BlsKeys.loadLibrary();
     }
@@ -21,6 +23,11 @@ public final class NativeSignatureSchemes extends NativeKeyDecoder implements Si
     @Override
     public SharingScheme getSharingScheme() {
         return NativeSharingScheme.INSTANCE;
+    }
+
+    @Override
+    public boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares) {
+        return BlsKeys.verifySum(keys, message, shares);
     }
 
     @Override

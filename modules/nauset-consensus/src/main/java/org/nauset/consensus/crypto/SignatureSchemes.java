@@ -1,8 +1,10 @@
 package org.nauset.consensus.crypto;
 
+import java.util.List;
 import org.nauset.protocol.crypto.KeyDecoder;
 import org.nauset.protocol.crypto.SharingScheme;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.crypto.VerifyingKey;
 
 /** The public-key operations of consensus. Implementations are thread-safe; the simulator substitutes a fast one. */
 public interface SignatureSchemes extends KeyDecoder {
@@ -17,4 +19,7 @@ public interface SignatureSchemes extends KeyDecoder {
      * @param signerIndexes distinct validator indexes, in any order; {@code shares[i]} is from {@code signerIndexes[i]}
      */
     byte[] combineShares(int[] signerIndexes, byte[][] shares);
+
+    /** Verifies the sum of shares under the sum of their BLS keys. False proves a share invalid; true proves none valid. */
+    boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares);
 }

@@ -1,28 +1,40 @@
 package org.nauset.consensus.threshold;
 
-import java.util.Arrays;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.crypto.ThresholdKey;
 import org.nauset.consensus.port.TaskRunner;
+import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
  * Turns shares into threshold signatures. It combines first and verifies the result once. Only when that fails does it
- * verify single shares, and it ignores their signers from then on, so each liar costs one slow attempt.
+ * search for the invalid shares, and it ignores their signers from then on. One search runs at a time, because the
+ * messages that fail together have the same offenders. So each liar costs at most one search.
  */
 public final class ShareCombiner {
+    /** Shares that one pairing checks. With 5 invalid ones among 101, a search takes about 44 pairings. */
+    private static final int GROUP_SIZE = 6;
+
     private final ThresholdKey key;
     private final SignatureSchemes schemes;
     private final TaskRunner tasks;
     private final BitSet offenders;
 
-    private record Attempt(@Nullable Bytes signature, BitSet invalidSigners) {}
+    /** The first one's shares are being searched. */
+    private final Deque<Attempt> failedAttempts = new ArrayDeque<>();
+
+    private record Share(int signer, Bytes value) {}
+
+    private record Attempt(Collector collector, List<Share> shares) {}
 
     /** @param offenders the signers to ignore. Combiners that share the set share the result of each slow attempt. */
     public ShareCombiner(ThresholdKey key, SignatureSchemes schemes, TaskRunner tasks, BitSet offenders) {
@@ -35,6 +47,68 @@ public final class ShareCombiner {
     /** @param onSignature runs once, on the consensus thread, with the verified signature */
     public Collector createCollector(byte[] message, Consumer<Bytes> onSignature) {
         return new Collector(message, onSignature);
+    }
+
+    private void handleFailedAttempt(Attempt attempt) {
+        failedAttempts.add(attempt);
+        if (failedAttempts.size() == 1) {
+            startSearch();
+        }
+    }
+
+    private void startSearch() {
+        List<Attempt> explainedAttempts = failedAttempts.stream()
+                .filter(attempt -> attempt.shares().stream().anyMatch(share -> offenders.get(share.signer())))
+                .toList();
+        failedAttempts.removeAll(explainedAttempts);
+        explainedAttempts.forEach(attempt -> attempt.collector().repeatAttempt());
+        Attempt attempt = failedAttempts.peek();
+        if (attempt != null) {
+            tasks.runTask(
+                    TaskRunner.Priority.CRITICAL,
+                    () -> findInvalidShares(attempt.collector().message, attempt.shares()),
+                    invalidShares -> {
+                        invalidShares.forEach(share -> offenders.set(share.signer()));
+                        startSearch();
+                    });
+        }
+    }
+
+    /** Runs on a worker. Returns empty if the result is invalid. */
+    private Optional<Bytes> combineShares(byte[] message, List<Share> shares) {
+        byte[] signature = schemes.combineShares(
+                shares.stream().mapToInt(Share::signer).toArray(),
+                shares.stream().map(share -> share.value().toByteArray()).toArray(byte[][]::new));
+        return key.groupKey().verify(message, signature) ? Optional.of(Bytes.wrap(signature)) : Optional.empty();
+    }
+
+    /** Runs on a worker. Returns at least one share. */
+    private List<Share> findInvalidShares(byte[] message, List<Share> shares) {
+        int groupCount = Math.ceilDiv(shares.size(), GROUP_SIZE);
+        // Colluders' errors can cancel in a sum, so shares that arrive together go to different groups.
+        List<Share> suspects = IntStream.range(0, groupCount)
+                .mapToObj(first -> IntStream.iterate(first, index -> index < shares.size(), index -> index + groupCount)
+                        .mapToObj(shares::get)
+                        .toList())
+                .filter(group -> !schemes.verifyShareSum(
+                        group.stream().map(this::getShareKey).toList(),
+                        message,
+                        group.stream().map(share -> share.value().toByteArray()).toList()))
+                .flatMap(List::stream)
+                .toList();
+        List<Share> invalidShares = (suspects.isEmpty() ? shares : suspects)
+                .stream()
+                        .filter(share -> !getShareKey(share)
+                                .verify(message, share.value().toByteArray()))
+                        .toList();
+        if (invalidShares.isEmpty()) {
+            throw new IllegalStateException("valid shares do not combine: the genesis share keys and group key differ");
+        }
+        return invalidShares;
+    }
+
+    private VerifyingKey getShareKey(Share share) {
+        return key.shareKeys().get(share.signer());
     }
 
     /** The shares for one message. */
@@ -64,47 +138,23 @@ public final class ShareCombiner {
             if (isCombining || shares.size() < key.threshold()) {
                 return;
             }
-            int[] signers = shares.keySet().stream()
-                    .mapToInt(Integer::intValue)
-                    .filter(signer -> !offenders.get(signer))
+            List<Share> selectedShares = shares.entrySet().stream()
+                    .filter(entry -> !offenders.get(entry.getKey()))
                     .limit(key.threshold())
-                    .toArray();
-            if (signers.length < key.threshold()) {
+                    .map(entry -> new Share(entry.getKey(), entry.getValue()))
+                    .toList();
+            if (selectedShares.size() < key.threshold()) {
                 return;
             }
-            byte[][] selectedShares = Arrays.stream(signers)
-                    .mapToObj(
-                            signer -> Objects.requireNonNull(shares.get(signer)).toByteArray())
-                    .toArray(byte[][]::new);
             isCombining = true;
             tasks.runTask(
-                    TaskRunner.Priority.CRITICAL, () -> combineShares(signers, selectedShares), this::finishAttempt);
+                    TaskRunner.Priority.CRITICAL,
+                    () -> combineShares(message, selectedShares),
+                    signature -> signature.ifPresentOrElse(
+                            onSignature, () -> handleFailedAttempt(new Attempt(this, selectedShares))));
         }
 
-        private Attempt combineShares(int[] signers, byte[][] selectedShares) {
-            byte[] signature = schemes.combineShares(signers, selectedShares);
-            BitSet invalidSigners = new BitSet();
-            if (key.groupKey().verify(message, signature)) {
-                return new Attempt(Bytes.wrap(signature), invalidSigners);
-            }
-            for (int index = 0; index < signers.length; index++) {
-                if (!key.shareKeys().get(signers[index]).verify(message, selectedShares[index])) {
-                    invalidSigners.set(signers[index]);
-                }
-            }
-            if (invalidSigners.isEmpty()) {
-                throw new IllegalStateException(
-                        "valid shares do not combine: the genesis share keys and group key differ");
-            }
-            return new Attempt(null, invalidSigners);
-        }
-
-        private void finishAttempt(Attempt attempt) {
-            if (attempt.signature() != null) {
-                onSignature.accept(attempt.signature());
-                return;
-            }
-            offenders.or(attempt.invalidSigners());
+        private void repeatAttempt() {
             isCombining = false;
             startAttempt();
         }

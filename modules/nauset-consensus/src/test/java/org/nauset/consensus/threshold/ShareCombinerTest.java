@@ -11,20 +11,23 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.ThresholdKey;
 import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.protocol.crypto.BlsKeys;
-import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.DealtCluster;
 
 class ShareCombinerTest {
-    private static final DealtCluster DEALT = DealtCluster.dealLocalCluster(7, 0, new Random(1));
+    private static final int VALIDATOR_COUNT = 52;
+    private static final DealtCluster DEALT = DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 0, new Random(1));
     private static final ClusterContext CLUSTER = new ClusterContext(DEALT.genesis(), new NativeSignatureSchemes());
     private static final int MESSAGE_COUNT = 10;
 
@@ -34,34 +37,80 @@ class ShareCombinerTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void wrongSharesThatArriveFirstCostOneSlowAttemptAndChangeNoSignature(boolean isBeacon) {
+    void wrongSharesOfConcurrentMessagesCostOneSearchAndChangeNoSignature(boolean isBeacon) {
         ThresholdKey key = isBeacon ? CLUSTER.getBeaconThresholdKey() : CLUSTER.getCheckpointThresholdKey();
-        List<Bytes> expected = combineAll(key, isBeacon, List.of(0, 1, 2, 3, 4, 5, 6), Set.of());
+        List<Integer> signers = IntStream.range(0, VALIDATOR_COUNT).boxed().toList();
+        List<Bytes> expected = combineAll(key, isBeacon, signers.reversed(), Set.of());
         assertThat(expected).hasSize(MESSAGE_COUNT);
         assertThat(verificationCount).isEqualTo(MESSAGE_COUNT);
-        verificationCount = 0;
-
-        assertThat(combineAll(key, isBeacon, List.of(6, 5, 4, 3, 2, 1, 0), Set.of(5, 6)))
-                .isEqualTo(expected);
-
-        assertThat(verificationCount).isEqualTo(MESSAGE_COUNT + 1 + key.threshold());
 
         verificationCount = 0;
-        combineAll(key, isBeacon, List.of(6, 5, 4, 3, 2, 1, 0), Set.of(5, 6));
+        assertThat(combineAll(key, isBeacon, signers, Set.of(0, 1))).isEqualTo(expected);
+        assertThat(offenders.stream()).containsExactly(0, 1);
+        assertThat(verificationCount)
+                .as("two attempts per message, every group of 6, and the single shares of two groups")
+                .isEqualTo(2 * MESSAGE_COUNT + Math.ceilDiv(key.threshold(), 6) + 2 * 6);
+
+        verificationCount = 0;
+        combineAll(key, isBeacon, signers, Set.of(0, 1));
         assertThat(verificationCount)
                 .as("verifications of another combiner with the same offenders")
                 .isEqualTo(MESSAGE_COUNT);
     }
 
+    @Test
+    void swappedSharesWithAValidSumAreFound() {
+        ThresholdKey key = CLUSTER.getBeaconThresholdKey();
+        byte[] message = {1};
+        List<Bytes> signatures = new ArrayList<>();
+        ShareCombiner.Collector collector = createCombiner(key).createCollector(message, signatures::add);
+        // The 18 shares form three groups, so signers 0 and 3 are in the same one.
+        for (int signer = 0; signer < VALIDATOR_COUNT; signer++) {
+            collector.addShare(signer, signShare(signer == 0 || signer == 3 ? 3 - signer : signer, true, message));
+        }
+        runTasks();
+
+        assertThat(offenders.stream()).containsExactly(0, 3);
+        assertThat(signatures)
+                .singleElement()
+                .matches(signature -> key.groupKey().verify(message, signature.toByteArray()));
+    }
+
     /** A liar's share is a valid share of another message. */
     private List<Bytes> combineAll(ThresholdKey key, boolean isBeacon, List<Integer> arrivalOrder, Set<Integer> liars) {
+        ShareCombiner combiner = createCombiner(key);
+        List<Bytes> signatures = new ArrayList<>();
+        for (byte index = 0; index < MESSAGE_COUNT; index++) {
+            ShareCombiner.Collector collector = combiner.createCollector(new byte[] {index}, signatures::add);
+            for (int signer : arrivalOrder) {
+                collector.addShare(
+                        signer, signShare(signer, isBeacon, new byte[] {liars.contains(signer) ? -1 : index}));
+            }
+        }
+        runTasks();
+        return signatures;
+    }
+
+    private static Bytes signShare(int signer, boolean isBeacon, byte[] message) {
+        DealtCluster.MemberSecrets secrets = DEALT.memberSecrets().get(signer);
+        Bytes secretShare = isBeacon ? secrets.beaconShare() : secrets.checkpointShare();
+        return Bytes.wrap(BlsKeys.createSigningKey(secretShare.toByteArray()).sign(message));
+    }
+
+    private void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+
+    private ShareCombiner createCombiner(ThresholdKey key) {
         ThresholdKey countingKey = new ThresholdKey(
                 key.threshold(),
                 countVerifications(key.groupKey()),
                 key.shareKeys().stream().map(this::countVerifications).toList());
-        ShareCombiner combiner = new ShareCombiner(
+        return new ShareCombiner(
                 countingKey,
-                CLUSTER.getSchemes(),
+                new CountingSchemes(),
                 new TaskRunner() {
                     @Override
                     public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
@@ -69,26 +118,26 @@ class ShareCombinerTest {
                     }
                 },
                 offenders);
-        List<Bytes> signatures = new ArrayList<>();
-        for (byte index = 0; index < MESSAGE_COUNT; index++) {
-            ShareCombiner.Collector collector = combiner.createCollector(new byte[] {index}, signatures::add);
-            for (int signer : arrivalOrder) {
-                DealtCluster.MemberSecrets secrets = DEALT.memberSecrets().get(signer);
-                SigningKey shareKey = BlsKeys.createSigningKey(
-                        (isBeacon ? secrets.beaconShare() : secrets.checkpointShare()).toByteArray());
-                collector.addShare(signer, Bytes.wrap(shareKey.sign(new byte[] {liars.contains(signer) ? -1 : index})));
-                while (!tasks.isEmpty()) {
-                    tasks.remove().run();
-                }
-            }
-        }
-        return signatures;
     }
 
     private VerifyingKey countVerifications(VerifyingKey key) {
-        return (message, signature) -> {
-            verificationCount++;
+        return new CountingKey(key, () -> verificationCount++);
+    }
+
+    private record CountingKey(VerifyingKey key, Runnable counter) implements VerifyingKey {
+        @Override
+        public boolean verify(byte[] message, byte[] signature) {
+            counter.run();
             return key.verify(message, signature);
-        };
+        }
+    }
+
+    private final class CountingSchemes extends NativeSignatureSchemes {
+        @Override
+        public boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares) {
+            verificationCount++;
+            return super.verifyShareSum(
+                    keys.stream().map(key -> ((CountingKey) key).key()).toList(), message, shares);
+        }
     }
 }

@@ -2,6 +2,7 @@ package org.nauset.protocol.crypto;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
@@ -59,6 +60,24 @@ public final class BlsKeys {
             throw new IllegalArgumentException("BLS public key is outside the subgroup G2");
         }
         return new NativeVerifyingKey(point);
+    }
+
+    /** Verifies the sum of signatures of one message under the sum of keys. False unless {@link #decodeVerifyingKey} returned each key. */
+    public static boolean verifySum(List<VerifyingKey> keys, byte[] message, List<byte[]> signatures) {
+        P1 signatureSum = new P1();
+        try {
+            signatures.forEach(signature -> signatureSum.add(new P1_Affine(signature)));
+        } catch (RuntimeException e) {
+            return false;
+        }
+        P2 keySum = new P2();
+        for (VerifyingKey key : keys) {
+            if (!(key instanceof NativeVerifyingKey nativeKey)) {
+                return false;
+            }
+            keySum.add(nativeKey.publicKey());
+        }
+        return new NativeVerifyingKey(keySum.to_affine()).verify(message, signatureSum.compress());
     }
 
     /** Loads the native library into this class loader. */

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.crypto.BlsKeys;
@@ -29,7 +30,7 @@ import org.nauset.protocol.encoding.Digest;
  * <p>The threshold scheme has the algebra of BLS in a small field: a signature is the secret times the message's hash,
  * and the secret is Shamir-shared. Too few shares, or one wrong share, interpolate to an invalid signature.
  */
-public final class FastSignatureSchemes implements SignatureSchemes {
+public class FastSignatureSchemes implements SignatureSchemes {
     private record HashKey(Bytes secret) implements SigningKey, VerifyingKey {
         @Override
         public byte[] sign(byte[] message) {
@@ -114,6 +115,11 @@ public final class FastSignatureSchemes implements SignatureSchemes {
     @Override
     public VerifyingKey decodeShareKey(byte[] publicKey) {
         return decodeElement(publicKey) == 0 ? (_, _) -> false : decodeBlsKey(publicKey);
+    }
+
+    @Override
+    public boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares) {
+        return IntStream.range(0, keys.size()).allMatch(index -> keys.get(index).verify(message, shares.get(index)));
     }
 
     @Override

@@ -25,6 +25,8 @@ import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.lab.simulation.host.CostMeter;
+import org.nauset.lab.simulation.host.LimitedCpuHost;
 import org.nauset.lab.simulation.network.DelayModel;
 import org.nauset.lab.simulation.network.SimulatedNetwork;
 import org.nauset.protocol.encoding.Bytes;
@@ -68,6 +70,16 @@ final class TimedRun {
             description = "Maximum delay of each worker task and each fsync; a core step takes up to a quarter of it.")
     private double processingMillis;
 
+    @Option(
+            names = "--host-cores",
+            description = "Charges CPU time, with this many cores per validator. Runs of one seed then differ.")
+    private @Nullable Double hostCoreCount;
+
+    @Option(
+            names = "--timeline-ms",
+            description = "Also prints an average validator's progress and work at this interval.")
+    private int timelineMillis;
+
     @Option(names = "--jitter-ms", description = "Maximum extra delay per message (default: ${DEFAULT-VALUE}).")
     private double jitterMillis = 4;
 
@@ -86,14 +98,14 @@ final class TimedRun {
     /** Prints one JSON line. Latency runs from submission to certification at the submitting validator. */
     void measureLatency(long seed, int validatorCount, PrintWriter output) {
         SimulationContext context = SimulationContext.create(seed, null);
-        ClusterKeys keys = ClusterKeys.dealCluster(
+        CostMeter meter = new CostMeter();
+        ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
                 SignatureSuite.FAST,
                 createParameters(validatorCount),
                 validatorCount,
                 validatorCount,
-                context.random());
+                context.random()));
         Network network = readNetwork(validatorCount);
-        long processingMicros = (long) (processingMillis * EventScheduler.MICROS_PER_MILLI);
         SimulatedCluster cluster = new SimulatedCluster(
                 context,
                 keys,
@@ -102,7 +114,7 @@ final class TimedRun {
                 index -> new ValidatorOptions(
                         createSettings(index),
                         StoreSettings.createDefaults(keys.getGenesis(), index),
-                        new ProcessTiming(processingMicros / 4, processingMicros, 0, processingMicros),
+                        createTiming(meter, index, validatorCount),
                         ParentOverride.NONE));
         MalformedException.checkRange(
                 "--payload-bytes",
@@ -115,6 +127,7 @@ final class TimedRun {
         }
         List<SimulatedValidator> submitters = new ArrayList<>(cluster.getValidators());
         submitters.removeAll(faults.scheduleFaults(cluster, network));
+        submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
         cluster.startValidators();
 
         Histogram latencies = new Histogram(3);
@@ -133,6 +146,10 @@ final class TimedRun {
         while (context.getNowMicros() < endMicros
                 || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
             context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
+            if (timelineMillis > 0
+                    && context.getNowMicros() % (timelineMillis * EventScheduler.MICROS_PER_MILLI) == 0) {
+                printTimelineRow(context, submitters, meter.takeCounts(), output);
+            }
             if (context.getNowMicros() == startMicros) {
                 warmupCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount);
             }
@@ -199,6 +216,34 @@ final class TimedRun {
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         summary.put("measured_coin_decisions", measuredCoinCount);
         output.println(JsonDocuments.formatDocument(summary, false));
+        output.flush();
+    }
+
+    private ProcessTiming createTiming(CostMeter meter, int validatorIndex, int validatorCount) {
+        long processingMicros = (long) (processingMillis * EventScheduler.MICROS_PER_MILLI);
+        Double coreCount = hostCoreCount;
+        return coreCount == null
+                ? new ProcessTiming(processingMicros / 4, processingMicros, 0, processingMicros)
+                : new ProcessTiming(
+                        (scheduler, _) ->
+                                new LimitedCpuHost(scheduler, meter, coreCount, validatorIndex, validatorCount),
+                        processingMicros,
+                        0,
+                        processingMicros);
+    }
+
+    private static void printTimelineRow(
+            SimulationContext context,
+            List<SimulatedValidator> validators,
+            Map<String, Long> counts,
+            PrintWriter output) {
+        Map<String, Long> row = new LinkedHashMap<>();
+        row.put("ms", context.getNowMicros() / EventScheduler.MICROS_PER_MILLI);
+        row.put("round", ClusterTotals.sumCounters(validators, CoreStatus::quorumRound) / validators.size());
+        row.put("decided", ClusterTotals.sumCounters(validators, CoreStatus::decidedHeight) / validators.size());
+        row.put("certified", ClusterTotals.sumCounters(validators, CoreStatus::certifiedHeight) / validators.size());
+        counts.forEach((name, count) -> row.put(name, count / validators.size()));
+        output.println(JsonDocuments.formatDocument(row, false));
         output.flush();
     }
 

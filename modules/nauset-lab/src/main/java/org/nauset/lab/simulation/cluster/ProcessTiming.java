@@ -1,15 +1,31 @@
 package org.nauset.lab.simulation.cluster;
 
+import java.util.function.BiFunction;
 import org.nauset.lab.simulation.engine.SeededRandom;
+import org.nauset.lab.simulation.host.Host;
+import org.nauset.lab.simulation.host.RandomDelayHost;
 
-/**
- * The upper bounds of the random delays within one validator.
- *
- * @param stepMicros from an input to the next step of the core, during which more inputs are batched
- * @param taskMicros of a task beside the consensus thread
- */
-public record ProcessTiming(long stepMicros, long taskMicros, long writeMicros, long syncMicros) {
+/** The delays within one validator. The numbers are the upper bounds of the store's random delays. */
+public record ProcessTiming(
+        BiFunction<Host.Scheduler, SeededRandom, Host> hostFactory,
+        long taskMicros,
+        long writeMicros,
+        long syncMicros) {
     public static final ProcessTiming INSTANT = new ProcessTiming(0, 0, 0, 0);
+
+    /**
+     * Takes the upper bounds of random delays.
+     *
+     * @param stepMicros from an input to the next step of the core, during which more inputs are batched
+     * @param taskMicros of a task beside the consensus thread
+     */
+    public ProcessTiming(long stepMicros, long taskMicros, long writeMicros, long syncMicros) {
+        this(
+                (scheduler, random) -> new RandomDelayHost(scheduler, random, stepMicros, taskMicros),
+                taskMicros,
+                writeMicros,
+                syncMicros);
+    }
 
     static ProcessTiming drawTiming(SeededRandom random) {
         return new ProcessTiming(

@@ -22,12 +22,14 @@ import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.lab.adversary.Adversary;
 import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.lab.simulation.check.CheckedEnvelopeQueue;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.lab.simulation.host.Host;
 import org.nauset.lab.simulation.network.NetworkEndpoint;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -44,6 +46,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private final SimulatedValidator validator;
     private final ValidatorOptions options;
     private final ProcessLoop loop;
+    private final Host host;
     private final ProcessMonitor monitor;
     private final SubmissionQueue queue;
     private final @Nullable Adversary adversary;
@@ -62,6 +65,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         this.options = options;
         monotonicOffsetMillis = context.random().nextLong(-1_000_000_000, 1_000_000_000);
         loop = new ProcessLoop(context.scheduler(), validator::handleFailure);
+        host = options.timing().hostFactory().apply(loop::scheduleAction, context.random());
         monitor = new ProcessMonitor(cluster, validator);
         adversary = cluster.createAdversary(validator.getIndex());
         mutatingNetwork = cluster.createMutatingNetwork(validator.getIndex());
@@ -92,15 +96,18 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     public void handleMessage(int peerIndex, VerifiedMessage message) {
         context.traceEvent(() -> "v%s <- v%s %s"
                 .formatted(validator.getIndex(), peerIndex, ProcessMonitor.describeMessage(message.getMessage())));
-        runInput(() -> {
-            if (adversary != null) {
-                adversary.observeMessage(peerIndex, message);
-            }
-            if (mutatingNetwork != null) {
-                mutatingNetwork.recordMessage(message.getMessage());
-            }
-            getComponents().core().handleMessage(peerIndex, message);
-        });
+        host.receiveMessage(
+                peerIndex,
+                message.getMessage(),
+                () -> runInput(() -> {
+                    if (adversary != null) {
+                        adversary.observeMessage(peerIndex, message);
+                    }
+                    if (mutatingNetwork != null) {
+                        mutatingNetwork.recordMessage(message.getMessage());
+                    }
+                    getComponents().core().handleMessage(peerIndex, message);
+                }));
     }
 
     @Override
@@ -120,10 +127,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     @Override
     public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
-        loop.scheduleAction(drawDelayMicros(options.timing().taskMicros()), () -> {
-            onResult.accept(task.get());
-            scheduleStep();
-        });
+        host.runTask(priority, task, result -> runInput(() -> onResult.accept(result)));
     }
 
     ProcessLoop getLoop() {
@@ -140,7 +144,9 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         CorePorts ports = new CorePorts(
                 this,
                 this,
-                mutatingNetwork != null ? mutatingNetwork : monitor.observeNetwork(cluster.network.createPort(index)),
+                mutatingNetwork != null
+                        ? mutatingNetwork
+                        : monitor.observeNetwork(host.decorateNetwork(cluster.network.createPort(index))),
                 store,
                 adversary == null ? new CheckedEnvelopeQueue(queue, index) : queue,
                 monitor::handleCertifiedBlock,
@@ -225,14 +231,14 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     }
 
     private void runInput(Runnable input) {
-        loop.runAction(input);
+        host.runInput(() -> loop.runAction(input));
         scheduleStep();
     }
 
     private void scheduleStep() {
         if (!isStepScheduled) {
             isStepScheduled = true;
-            loop.scheduleAction(drawDelayMicros(options.timing().stepMicros()), this::runStep);
+            host.scheduleStep(this::runStep);
         }
     }
 
@@ -255,9 +261,5 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 }
             });
         }
-    }
-
-    private long drawDelayMicros(long maxMicros) {
-        return context.random().nextLong(maxMicros + 1);
     }
 }

@@ -1,7 +1,9 @@
 package org.nauset.lab.simulation.network;
 
+import com.google.common.collect.MapMaker;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -58,6 +60,11 @@ public final class SimulatedNetwork {
     private final PeerVersion[] peerVersions;
     private final List<BandwidthLimit> sendLimits;
     private final List<BandwidthLimit> receiveLimits;
+
+    /** By identity, so that the recipients of one encoding share a frame. */
+    private final Map<Bytes, Frame> framesByEncoding =
+            new MapMaker().weakKeys().weakValues().makeMap();
+
     private double lossProbability;
 
     /** @param isHonest a malformed frame from a sender that satisfies this is a violation */
@@ -97,7 +104,10 @@ public final class SimulatedNetwork {
                     throw new IllegalArgumentException("peerIndex=" + peerIndex + " is the sender");
                 }
                 if (getPeerVersion(peerIndex).supportsType(message.getType())) {
-                    sendFrame(sender, peerIndex, new Frame(message, encoded));
+                    sendFrame(
+                            sender,
+                            peerIndex,
+                            framesByEncoding.computeIfAbsent(encoded, _ -> new Frame(message, encoded)));
                 }
             }
 

@@ -56,8 +56,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
         CallSession session = CallSession.getCurrent();
         VerificationBudget budget = verificationBudgets.computeIfAbsent(
                 session.connection().getEventLoop(),
-                eventLoop -> new VerificationBudget(
-                        context.submissionQueue(), context.genesis().getValidatorCount(), eventLoop));
+                eventLoop -> new VerificationBudget(context.submissionQueue(), eventLoop));
         SubmitCall call = new SubmitCall(context, session, new ResponseStream<>(observer), budget);
         call.startCall();
         return call;

@@ -1,5 +1,6 @@
 package org.nauset.validator.submission;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 
@@ -12,17 +13,17 @@ final class BacklogDetector {
     private static final long MIN_DURATION_MILLIS = 200;
 
     /** By member, the consecutive units that have left some of its envelopes queued. */
-    private final long[] waitingUnitCounts;
+    private long[] waitingUnitCounts = {};
 
     /** By member, the time of the first of those units. */
-    private final long[] startMillis;
+    private long[] startMillis = {};
 
     /** Replaced, never modified. */
     private volatile BitSet backloggedMembers = new BitSet();
 
-    BacklogDetector(int memberCount) {
-        waitingUnitCounts = new long[memberCount];
-        startMillis = new long[memberCount];
+    void growTables(int memberIndexCount) {
+        waitingUnitCounts = Arrays.copyOf(waitingUnitCounts, memberIndexCount);
+        startMillis = Arrays.copyOf(startMillis, memberIndexCount);
     }
 
     /** Call after each own unit has taken its envelopes. */

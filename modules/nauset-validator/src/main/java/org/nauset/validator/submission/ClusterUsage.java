@@ -1,6 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.Arrays;
+import org.nauset.protocol.genesis.Committee;
 
 /**
  * Each member's recent rate of final entries in the whole cluster, in bytes per second. Every validator derives it from
@@ -11,15 +12,20 @@ final class ClusterUsage {
     /** Several times the finality latency under overload; with less, the weights that follow the rates oscillate. */
     private static final double TIME_CONSTANT_SECONDS = 4;
 
-    private final double[] memberRates;
-    private final double[] ownUnitRates;
+    private double[] memberRates = {};
+    private double[] ownUnitRates = {};
+    private int memberCount;
     private double totalRate;
     private long updateMillis;
 
-    ClusterUsage(int memberCount, long nowMillis) {
-        memberRates = new double[memberCount];
-        ownUnitRates = new double[memberCount];
+    ClusterUsage(long nowMillis) {
         updateMillis = nowMillis;
+    }
+
+    void setCommittee(Committee committee) {
+        memberCount = committee.getValidatorCount();
+        memberRates = Arrays.copyOf(memberRates, committee.nextMemberIndex());
+        ownUnitRates = Arrays.copyOf(ownUnitRates, committee.nextMemberIndex());
     }
 
     void recordBlock(long[] bytesByMember, long nowMillis) {
@@ -36,7 +42,7 @@ final class ClusterUsage {
     }
 
     double getMeanRate() {
-        return totalRate / memberRates.length;
+        return totalRate / memberCount;
     }
 
     /** The member's rate divided by the mean of all members' rates; 0 in an idle cluster. */

@@ -1,5 +1,6 @@
 package org.nauset.validator.submission;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,12 +19,12 @@ final class GatewayShares {
     }
 
     private final Map<Digest, QueuedGateway> gatewaysById = new HashMap<>();
-    private final int[] envelopeCountsByMember;
-    private final int[] gatewayCountsByMember;
+    private int[] envelopeCountsByMember = {};
+    private int[] gatewayCountsByMember = {};
 
-    GatewayShares(int memberCount) {
-        envelopeCountsByMember = new int[memberCount];
-        gatewayCountsByMember = new int[memberCount];
+    void growTables(int memberIndexCount) {
+        envelopeCountsByMember = Arrays.copyOf(envelopeCountsByMember, memberIndexCount);
+        gatewayCountsByMember = Arrays.copyOf(gatewayCountsByMember, memberIndexCount);
     }
 
     /**

@@ -28,21 +28,23 @@ final class MemberShares {
     private static final double AVERAGED_UNIT_COUNT = 8;
 
     private final int ownIndex;
-    private final double[] weights;
-    private final long[] queuedCosts;
+    private double[] weights = {};
+    private long[] queuedCosts = {};
     /** The mean cost that each member has in a unit. */
-    private final double[] meanUnitCosts;
+    private double[] meanUnitCosts = {};
 
-    private final double[] virtualFinishTimes;
+    private double[] virtualFinishTimes = {};
     private double virtualTime;
 
-    MemberShares(int memberCount, int ownIndex, ClusterUsage usage) {
+    MemberShares(int ownIndex) {
         this.ownIndex = ownIndex;
-        weights = new double[memberCount];
-        queuedCosts = new long[memberCount];
-        meanUnitCosts = new double[memberCount];
-        virtualFinishTimes = new double[memberCount];
-        updateWeights(usage);
+    }
+
+    void growTables(int memberIndexCount) {
+        weights = Arrays.copyOf(weights, memberIndexCount);
+        queuedCosts = Arrays.copyOf(queuedCosts, memberIndexCount);
+        meanUnitCosts = Arrays.copyOf(meanUnitCosts, memberIndexCount);
+        virtualFinishTimes = Arrays.copyOf(virtualFinishTimes, memberIndexCount);
     }
 
     void updateWeights(ClusterUsage usage) {

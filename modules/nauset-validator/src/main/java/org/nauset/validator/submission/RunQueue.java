@@ -1,6 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -14,13 +15,13 @@ final class RunQueue {
     private final SequencedMap<EnvelopeRun, List<Submission>> delayedRuns = new LinkedHashMap<>();
 
     private final PriorityQueue<Submission> available = new PriorityQueue<>();
-    private final int[] availableCountsByMember;
+    private int[] availableCountsByMember = {};
     private int submissionCount;
     private long cost;
     private long availableCost;
 
-    RunQueue(int memberCount) {
-        availableCountsByMember = new int[memberCount];
+    void growTables(int memberIndexCount) {
+        availableCountsByMember = Arrays.copyOf(availableCountsByMember, memberIndexCount);
     }
 
     int getSubmissionCount() {

@@ -1,6 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -18,6 +19,7 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
@@ -48,23 +50,22 @@ public final class SubmissionQueue implements EnvelopeQueue {
     /** Counted per entry beside its payload: its leaf, and its part of an envelope. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-    private final ProtocolParameters parameters;
     private final Clock clock;
     private final Runnable wakeUpCallback;
     private final LongConsumer latencyRecorder;
-    private final int memberCount;
-    private final int instructionCost;
 
     // The monitor of this object guards all state below. No callback runs under it.
     private final UnitBudget unitBudget;
     private final ClusterUsage usage;
     private final MemberShares shares;
-    private final GatewayShares gatewayShares;
-    private final BacklogDetector backlogs;
-    private final RunQueue queued;
+    private final GatewayShares gatewayShares = new GatewayShares();
+    private final BacklogDetector backlogs = new BacklogDetector();
+    private final RunQueue queued = new RunQueue();
     private final IdentityHashMap<List<Envelope>, List<Submission>> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
     private final HeldSubmissions held = new HeldSubmissions();
+    private ProtocolParameters parameters;
+    private volatile int memberIndexCount;
     private long mergeDelayMillis;
     private long outstandingCost;
     private long acceptedCount;
@@ -86,18 +87,27 @@ public final class SubmissionQueue implements EnvelopeQueue {
         this.clock = clock;
         this.wakeUpCallback = wakeUpCallback;
         this.latencyRecorder = latencyRecorder;
-        instructionCost = parameters.maxUnitBytes() / parameters.maxUnitInstructions();
-        unitBudget = new UnitBudget(genesis, clock.getMonotonicMillis());
-        memberCount = genesis.getValidatorCount();
-        usage = new ClusterUsage(memberCount, clock.getMonotonicMillis());
-        shares = new MemberShares(memberCount, validatorIndex, usage);
-        gatewayShares = new GatewayShares(memberCount);
-        queued = new RunQueue(memberCount);
-        backlogs = new BacklogDetector(memberCount);
+        unitBudget = new UnitBudget(clock.getMonotonicMillis());
+        usage = new ClusterUsage(clock.getMonotonicMillis());
+        shares = new MemberShares(validatorIndex);
+        setCommittee(genesis.createCommittee());
+    }
+
+    /** Applies the limits of an epoch. Call it before any envelope or entry of a member that the epoch adds. */
+    public synchronized void setCommittee(Committee committee) {
+        parameters = committee.parameters();
+        memberIndexCount = committee.nextMemberIndex();
+        unitBudget.setCommittee(committee);
+        usage.setCommittee(committee);
+        shares.growTables(memberIndexCount);
+        shares.updateWeights(usage);
+        gatewayShares.growTables(memberIndexCount);
+        queued.growTables(memberIndexCount);
+        backlogs.growTables(memberIndexCount);
     }
 
     /**
-     * Accepts or refuses an envelope that is within the genesis size limits.
+     * Accepts or refuses an envelope that is within the epoch's size limits.
      *
      * @param memberIndex the member whose share the envelope uses
      * @param signatureCheck runs on the calling thread, and only if the envelope is new and there is capacity
@@ -136,13 +146,13 @@ public final class SubmissionQueue implements EnvelopeQueue {
 
     /** Records the entries of the newest certified block, from which the members' weights follow. */
     public void recordFinalEntries(List<Entry> entries) {
-        long[] bytesByMember = new long[memberCount];
+        long[] bytesByMember = new long[memberIndexCount];
         for (Entry entry : entries) {
             bytesByMember[entry.memberIndex()] +=
                     ENTRY_OVERHEAD_BYTES + entry.payload().getLength();
         }
         synchronized (this) {
-            usage.recordBlock(bytesByMember, clock.getMonotonicMillis());
+            usage.recordBlock(Arrays.copyOf(bytesByMember, memberIndexCount), clock.getMonotonicMillis());
             shares.updateWeights(usage);
         }
     }
@@ -229,6 +239,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
                 : Math.max(
                         UnitPayload.getFramedBytes(envelope),
                         parameters.maxUnitBytes() / unitBudget.getSignatureCount());
+        int instructionCost = parameters.maxUnitBytes() / parameters.maxUnitInstructions();
         return Math.max(cost, instructionCost * envelope.getPayloads().size());
     }
 

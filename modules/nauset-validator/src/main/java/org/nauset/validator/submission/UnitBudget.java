@@ -1,7 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.concurrent.atomic.LongAdder;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 
 /**
  * The signatures that one own unit may carry. The genesis limits bound a round, but slow processors need seconds for a full
@@ -19,19 +19,22 @@ final class UnitBudget {
     /** Counted as checked without work, so that the first, slow checks of a cold process do not shrink units. */
     private static final double PRIOR_SIGNATURE_COUNT = 1_000;
 
-    private final int validatorCount;
-    private final int maxSignatureCount;
+    private int validatorCount;
+    private int maxSignatureCount;
     private final LongAdder newWorkNanos = new LongAdder();
     private double recentWorkNanos;
     private double recentSignatureCount;
     private long updateMillis;
     private int signatureCount;
 
-    UnitBudget(Genesis genesis, long nowMillis) {
-        validatorCount = genesis.getValidatorCount();
-        maxSignatureCount = genesis.parameters().maxUnitEnvelopes();
-        signatureCount = maxSignatureCount;
+    UnitBudget(long nowMillis) {
         updateMillis = nowMillis;
+    }
+
+    void setCommittee(Committee committee) {
+        validatorCount = committee.getValidatorCount();
+        maxSignatureCount = committee.parameters().maxUnitEnvelopes();
+        updateBudget(0, updateMillis);
     }
 
     int getSignatureCount() {

@@ -2,6 +2,7 @@ package org.nauset.validator.submission;
 
 import java.util.Arrays;
 import java.util.concurrent.Executor;
+import org.nauset.protocol.genesis.Member;
 
 /**
  * Bounds the time that one iteration of an event loop spends on signatures, and divides it among members by their
@@ -20,19 +21,20 @@ public final class VerificationBudget {
     private final SubmissionQueue queue;
     private final Executor eventLoop;
     /** Signatures by member, in this iteration and in the previous one that checked any. */
-    private final int[] counts;
+    private final int[] counts = new int[Member.MAX_MEMBER_COUNT];
 
-    private final int[] previousCounts;
+    private final int[] previousCounts = new int[Member.MAX_MEMBER_COUNT];
+    /** Above the index of every member that has had a signature checked. */
+    private int memberIndexCount;
+
     private int totalCount;
     private int previousTotalCount;
     private double meanNanos;
 
     /** @param eventLoop runs a task once it has read from every ready connection */
-    public VerificationBudget(SubmissionQueue queue, int memberCount, Executor eventLoop) {
+    public VerificationBudget(SubmissionQueue queue, Executor eventLoop) {
         this.queue = queue;
         this.eventLoop = eventLoop;
-        counts = new int[memberCount];
-        previousCounts = new int[memberCount];
     }
 
     /** Whether the member may have one more signature checked, if the others keep up their use. */
@@ -50,14 +52,15 @@ public final class VerificationBudget {
     public void recordVerification(int memberIndex, long durationNanos) {
         meanNanos += (Math.min(durationNanos, MAX_SAMPLE_NANOS) - meanNanos) / AVERAGED_SAMPLE_COUNT;
         counts[memberIndex]++;
+        memberIndexCount = Math.max(memberIndexCount, memberIndex + 1);
         if (totalCount++ == 0) {
             eventLoop.execute(this::endIteration);
         }
     }
 
     private void endIteration() {
-        System.arraycopy(counts, 0, previousCounts, 0, counts.length);
-        Arrays.fill(counts, 0);
+        System.arraycopy(counts, 0, previousCounts, 0, memberIndexCount);
+        Arrays.fill(counts, 0, memberIndexCount, 0);
         previousTotalCount = totalCount;
         totalCount = 0;
     }

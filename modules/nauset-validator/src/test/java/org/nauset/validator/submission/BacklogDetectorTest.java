@@ -2,10 +2,16 @@ package org.nauset.validator.submission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BacklogDetectorTest {
-    private final BacklogDetector detector = new BacklogDetector(2);
+    private final BacklogDetector detector = new BacklogDetector();
+
+    @BeforeEach
+    void addMembers() {
+        detector.growTables(2);
+    }
 
     @Test
     void reportsOnlyTheMemberWhoseEnvelopesKeepWaiting() {

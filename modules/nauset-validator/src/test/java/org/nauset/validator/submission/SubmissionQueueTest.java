@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
@@ -48,6 +51,23 @@ final class SubmissionQueueTest {
         assertThat(queue.isEmpty()).isTrue();
         submitEnvelopes(0, 1);
         assertThat(wakeUpCount).hasValue(2);
+    }
+
+    @Test
+    void appliesTheMembersAndLimitsOfANewEpochToRequeuedEnvelopes() {
+        assertThat(submitEnvelopes(0, 5)).isEqualTo(5);
+        List<Envelope> unordered = queue.takeEnvelopes(ancestry);
+        ProposalBuilder proposal = new ProposalBuilder(GENESIS.createCommittee(), 0).removeMember(1);
+        IntStream.range(16, 65).mapToObj(SampleChange::createMember).forEach(proposal::putMember);
+        queue.setCommittee(proposal.build().committee());
+        queue.requeueEnvelopes(unordered);
+
+        assertThat(queue.takeEnvelopes(ancestry)).isEqualTo(unordered);
+        for (int gateway = 0; gateway < 1000; gateway++) {
+            assertThat(submitEnvelope(envelopes.createEnvelope(64, gateway, 0, 1, 10)))
+                    .isEqualTo(AdmissionResult.ACCEPTED);
+        }
+        assertThat(queue.takeEnvelopes(ancestry)).hasSize(UNIT_ENVELOPES / 4);
     }
 
     @Test

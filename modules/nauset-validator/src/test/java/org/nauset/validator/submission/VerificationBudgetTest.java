@@ -22,7 +22,6 @@ final class VerificationBudgetTest {
                     new ManualClock(),
                     () -> {},
                     _ -> {}),
-            MEMBER_COUNT,
             tasks::add);
 
     @Test

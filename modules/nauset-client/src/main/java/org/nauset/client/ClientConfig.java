@@ -1,5 +1,6 @@
 package org.nauset.client;
 
+import com.google.common.io.MoreFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
@@ -23,6 +25,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param role what the key is enrolled as, if the file states it
  * @param validatorAddresses overrides of the genesis client addresses, by validator index
  * @param preferredValidators the validators to use first, in this order; if empty, the member's own
+ * @param epochFile keeps the verified epoch proofs
  */
 public record ClientConfig(
         Path genesisFile,
@@ -32,7 +35,8 @@ public record ClientConfig(
         Map<Integer, NetworkAddress> validatorAddresses,
         List<Integer> preferredValidators,
         int maxEnvelopeInstructions,
-        int maxInFlightInstructions) {
+        int maxInFlightInstructions,
+        Path epochFile) {
 
     /** The default sequence window. */
     public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -45,15 +49,19 @@ public record ClientConfig(
     /** @throws ConfigException if a key is missing, unknown or out of range */
     public static ClientConfig read(Path path) {
         ConfigFile file = ConfigFile.read(path);
+        Path genesisFile = file.getPath("genesis_file");
         ClientConfig config = new ClientConfig(
-                file.getPath("genesis_file"),
-                file.getInt("member_index", 0, Genesis.MAX_VALIDATOR_COUNT - 1),
+                genesisFile,
+                file.getInt("member_index", 0, Member.MAX_MEMBER_COUNT - 1),
                 file.getPath("key_file"),
                 readRole(file),
-                file.getAddressTable("validator_addresses", Genesis.MAX_VALIDATOR_COUNT),
-                file.getIntList("preferred_validators", 0, Genesis.MAX_VALIDATOR_COUNT - 1),
+                file.getAddressTable("validator_addresses", Member.MAX_MEMBER_COUNT),
+                file.getIntList("preferred_validators", 0, Member.MAX_MEMBER_COUNT - 1),
                 file.getInt("max_envelope_instructions", 1, 1, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS),
-                file.getInt("max_in_flight_instructions", MAX_IN_FLIGHT_INSTRUCTIONS, 1, MAX_IN_FLIGHT_INSTRUCTIONS));
+                file.getInt("max_in_flight_instructions", MAX_IN_FLIGHT_INSTRUCTIONS, 1, MAX_IN_FLIGHT_INSTRUCTIONS),
+                file.hasKey("epoch_file")
+                        ? file.getPath("epoch_file")
+                        : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"));
         file.rejectUnknownKeys();
         return config;
     }
@@ -86,7 +94,8 @@ public record ClientConfig(
         SigningKey key = Ed25519Keys.createSigningKey(SecretKeyFile.read(keyFile));
         Bytes publicKey = Bytes.wrap(key.getPublicKey());
         CallerRole keyRole = role == null ? defaultRole : role;
-        if (genesis.members().get(memberIndex).memberPublicKey().equals(publicKey)) {
+        if (memberIndex < genesis.getValidatorCount()
+                && genesis.members().get(memberIndex).memberPublicKey().equals(publicKey)) {
             keyRole = CallerRole.MEMBER;
         } else if (genesis.initialClients().contains(new ClientIdentity(ClientRole.GATEWAY, memberIndex, publicKey))) {
             keyRole = CallerRole.GATEWAY;

@@ -11,18 +11,25 @@ import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.control.ChangeStatus;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ForkProofs;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GetForkProofsRequest;
 import org.nauset.protocol.grpc.GetGatewayRequest;
+import org.nauset.protocol.grpc.GetReconfigurationRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.protocol.grpc.ReconfigurationStatus;
+import org.nauset.protocol.grpc.SubmitApprovalsRequest;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.protocol.unit.ForkProof;
 
@@ -48,21 +55,22 @@ public final class ClusterClient implements AutoCloseable {
         return callValidator(validatorIndex, connection -> connection.requestStatus(CALL_TIMEOUT));
     }
 
-    /** The validator's fork proofs, each verified against the genesis. */
+    /** The validator's fork proofs of its current epoch, each verified against that epoch's keys. */
     public List<ForkProof> getForkProofs(int validatorIndex) {
         ForkProofs reply = callValidator(
                 validatorIndex,
                 connection -> connection.callUnary(
                         NausetGrpc.getGetForkProofsMethod(), GetForkProofsRequest.getDefaultInstance(), CALL_TIMEOUT));
-        List<VerifyingKey> validatorKeys = context.getGenesis().members().stream()
-                .map(member -> Ed25519Keys.decodeVerifyingKey(
-                        member.validatorPublicKey().toByteArray()))
-                .toList();
         try {
+            Epoch epoch = context.getEpochChain().getEpoch(reply.getEpoch());
+            List<VerifyingKey> validatorKeys = epoch.committee().members().stream()
+                    .map(member -> Ed25519Keys.decodeVerifyingKey(
+                            member.validatorPublicKey().toByteArray()))
+                    .toList();
             List<ForkProof> proofs = reply.getProofsList().stream()
                     .map(encoded -> ByteReader.decode(ApiMessages.toBytes(encoded), ForkProof::read))
                     .toList();
-            proofs.forEach(proof -> proof.verifyProof(context.getSigningContext(), validatorKeys));
+            proofs.forEach(proof -> proof.verifyProof(epoch.getSigningContext(), validatorKeys));
             return proofs;
         } catch (MalformedException exception) {
             throw ClientException.createForInvalidReply(validatorIndex, exception);
@@ -89,6 +97,38 @@ public final class ClusterClient implements AutoCloseable {
         return findValue(connection -> connection
                 .callUnary(NausetGrpc.getGetGatewayMethod(), request, CALL_TIMEOUT)
                 .thenApply(reply -> decodeIdentity(connection.getValidatorIndex(), reply, clientId)));
+    }
+
+    /** The verified epochs, up to the newest one of a validator that answers. A lagging or lying one may conceal later ones. */
+    public EpochChain fetchEpochs() {
+        // The reply is delayed until the proofs of the validator's epoch are verified.
+        findValue(connection -> connection.requestStatus(CALL_TIMEOUT));
+        return context.getEpochChain();
+    }
+
+    /** For a member: gives the validator the approvals in a start or cancel record. */
+    public void submitApprovals(int validatorIndex, ControlRecord record) {
+        SubmitApprovalsRequest request = SubmitApprovalsRequest.newBuilder()
+                .setRecord(ApiMessages.toByteString(record.encode()))
+                .build();
+        callValidator(
+                validatorIndex,
+                connection -> connection.callUnary(NausetGrpc.getSubmitApprovalsMethod(), request, CALL_TIMEOUT));
+    }
+
+    /** The validator's own, unverified account of the current reconfiguration. */
+    public ChangeStatus getChangeStatus(int validatorIndex) {
+        ReconfigurationStatus reply = callValidator(
+                validatorIndex,
+                connection -> connection.callUnary(
+                        NausetGrpc.getGetReconfigurationMethod(),
+                        GetReconfigurationRequest.getDefaultInstance(),
+                        CALL_TIMEOUT));
+        try {
+            return ChangeStatus.decode(ApiMessages.toBytes(reply.getChangeStatus()));
+        } catch (MalformedException exception) {
+            throw ClientException.createForInvalidReply(validatorIndex, exception);
+        }
     }
 
     /** Ends the calls in progress. */
@@ -123,6 +163,9 @@ public final class ClusterClient implements AutoCloseable {
 
     private <T> T callValidator(int validatorIndex, Function<ValidatorConnection, CompletableFuture<T>> query) {
         CallbackGuard.checkMayBlock("A ClusterClient query");
+        if (validatorIndex >= context.getCommittee().nextMemberIndex()) {
+            fetchEpochs();
+        }
         return caller.callValidator(validatorIndex, query);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
@@ -31,17 +32,18 @@ class ClientConfigTest {
         ClientConfig config = ClientConfig.read(file);
         assertThat(config.keyFile()).isEqualTo(directory.resolve("gateway.key"));
         assertThat(config.validatorAddresses()).containsExactly(Map.entry(3, new NetworkAddress("127.0.0.1", 7000)));
-        assertThat(new ValidatorDirectory(4, config.preferredValidators()).listValidators(2, new Random(1)))
+        assertThat(new ValidatorDirectory(SampleChange.EPOCH.committee(), config.preferredValidators())
+                        .listValidators(2, new Random(1)))
                 .startsWith(3, 1)
-                .hasSize(4);
+                .hasSize(7);
     }
 
     @Test
-    void namesAnUnknownKeyAndAnIndexOutsideTheCluster() throws IOException {
+    void namesAnUnknownKeyAndAnIndexThatNoMemberCanHave() throws IOException {
         Path file = Files.writeString(directory.resolve("gateway.toml"), REQUIRED_KEYS + "prefered_validators = [3]\n");
         assertThatThrownBy(() -> ClientConfig.read(file)).hasMessageContaining("prefered_validators");
         Genesis genesis = DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis();
-        assertThatThrownBy(() -> ClientContext.open(genesis, Map.of(), List.of(4), 1))
-                .hasMessage("preferred_validators=4; expected 0 to 3");
+        assertThatThrownBy(() -> ClientContext.open(genesis, Map.of(), List.of(4096), 1))
+                .hasMessage("preferred_validators=4096; expected 0 to 4095");
     }
 }

@@ -21,6 +21,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -33,13 +34,13 @@ import org.nauset.protocol.grpc.ErrorCode;
 public final class Gateway implements AutoCloseable {
     private final InstructionTable table;
     private final GatewayDriver driver;
-    private final ProtocolParameters parameters;
+    private final GatewayPorts ports;
     private final List<Submission> resumedSubmissions = new ArrayList<>();
 
-    private Gateway(ProtocolParameters parameters, InstructionTable table, GatewayDriver driver) {
+    private Gateway(GatewayPorts ports, InstructionTable table, GatewayDriver driver) {
         this.table = table;
         this.driver = driver;
-        this.parameters = parameters;
+        this.ports = ports;
     }
 
     /**
@@ -54,20 +55,17 @@ public final class Gateway implements AutoCloseable {
             GatewayStart start,
             Consumer<Receipt> receiptListener) {
         credentials.checkRole(CallerRole.GATEWAY);
-        GatewayStart.checkBelow(
-                "memberIndex",
-                credentials.getCaller().memberIndex(),
-                context.getGenesis().getValidatorCount());
+        GatewayStart.checkBelow("memberIndex", credentials.getCaller().memberIndex(), Member.MAX_MEMBER_COUNT);
         return open(new NetworkGatewayPorts(context, credentials), settings, start, receiptListener);
     }
 
     /** Runs a gateway in a simulation. Like the internal packages, this method may change in any release. */
     public static Gateway open(
             GatewayPorts ports, GatewaySettings settings, GatewayStart start, Consumer<Receipt> receiptListener) {
-        ProtocolParameters parameters = ports.getGenesis().parameters();
+        ProtocolParameters parameters = ports.getCommittee().parameters();
         InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
         GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
-        Gateway gateway = new Gateway(parameters, table, driver);
+        Gateway gateway = new Gateway(ports, table, driver);
         start.resentPayloads()
                 .forEach((sequence, payload) ->
                         gateway.checkPayload(payload, start.resentDeadlines().get(sequence)));
@@ -207,6 +205,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void checkPayload(Bytes payload, @Nullable Instant deadline) {
+        ProtocolParameters parameters = ports.getCommittee().parameters();
         int framingBytes = Envelope.OVERHEAD_BYTES + Integer.BYTES + (deadline == null ? 0 : Long.BYTES);
         int maxPayloadBytes = Math.min(parameters.maxPayloadBytes(), parameters.maxEnvelopeBytes() - framingBytes);
         if (payload.getLength() > maxPayloadBytes) {

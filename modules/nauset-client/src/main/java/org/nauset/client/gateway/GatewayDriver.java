@@ -113,9 +113,9 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         nextFlushMillis = startMillis;
         reviewMillis = startMillis;
         stallReportMillis = startMillis;
-        batcher = new EnvelopeBatcher(gatewayId, settings, ports.getGenesis().parameters());
-        inFlightLimit = new InFlightLimit(ports.getGenesis().parameters(), startMillis);
-        errors = new ErrorTally(ports.getGenesis(), ports::getMillis);
+        batcher = new EnvelopeBatcher(gatewayId, settings, ports.getCommittee().parameters());
+        inFlightLimit = new InFlightLimit(ports.getCommittee().parameters(), startMillis);
+        errors = new ErrorTally(ports::getCommittee, ports::getMillis);
         lookups = new ReceiptLookups(ports, this);
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
         long streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + (hasEnrolment() ? 1 : 0);
@@ -270,7 +270,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             denyingValidators.set(lookups.getValidatorIndex());
         }
         if (!isStartWrong
-                || denyingValidators.cardinality() > ports.getGenesis().getFaultBound()) {
+                || denyingValidators.cardinality() > ports.getCommittee().getFaultBound()) {
             transitionTo(State.RUNNING);
             return;
         }

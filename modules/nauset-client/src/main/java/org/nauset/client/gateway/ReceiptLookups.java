@@ -40,9 +40,10 @@ final class ReceiptLookups {
     ReceiptLookups(GatewayPorts ports, Listener listener) {
         this.ports = ports;
         this.listener = listener;
-        validatorIndex = ports.getDirectory()
-                .listPreferred(ports.getIdentity().memberIndex())
-                .get(0);
+        validatorIndex = ports.getDirectory().listPreferred(ports.getIdentity().memberIndex()).stream()
+                .findFirst()
+                .orElseGet(() ->
+                        ports.getDirectory().findSuccessor(ports.getIdentity().memberIndex()));
     }
 
     void addSequence(long sequence) {
@@ -91,9 +92,9 @@ final class ReceiptLookups {
     }
 
     private void startRound() {
-        if (needsNextValidator) {
+        if (needsNextValidator || !ports.getDirectory().hasValidator(validatorIndex)) {
             needsNextValidator = false;
-            validatorIndex = (validatorIndex + 1) % ports.getGenesis().getValidatorCount();
+            validatorIndex = ports.getDirectory().findSuccessor(validatorIndex);
             close();
         }
         if (connection == null) {
@@ -118,9 +119,9 @@ final class ReceiptLookups {
         if (error.getCode() == ErrorCode.PRUNED) {
             prunedValidators.set(validatorIndex);
         }
-        int nextIndex = (validatorIndex + 1) % ports.getGenesis().getValidatorCount();
+        int nextIndex = ports.getDirectory().findSuccessor(validatorIndex);
         boolean isConclusive =
-                prunedValidators.cardinality() > ports.getGenesis().getFaultBound();
+                prunedValidators.cardinality() > ports.getCommittee().getFaultBound();
         if (isConclusive || prunedValidators.isEmpty()) {
             listener.handleMissingReceipt(sequence, error);
         } else if (prunedValidators.get(nextIndex)) {

@@ -27,7 +27,7 @@ import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
@@ -46,7 +46,7 @@ final class StartDiscovery implements AutoCloseable {
 
     private final ClientContext context;
     private final Credentials credentials;
-    private final Genesis genesis;
+    private final Committee committee;
     private final long deadlineNanos;
     private final ErrorTally errors;
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
@@ -56,25 +56,28 @@ final class StartDiscovery implements AutoCloseable {
 
     private record Reply(ValidatorConnection connection, CompletableFuture<GatewayStatus> status) {}
 
-    StartDiscovery(ClientContext context, Credentials credentials, Duration timeout) {
+    StartDiscovery(ClientContext context, Credentials credentials, Committee committee, long deadlineNanos) {
         credentials.checkRole(CallerRole.GATEWAY);
         this.context = context;
         this.credentials = credentials;
-        genesis = context.getGenesis();
-        deadlineNanos = System.nanoTime() + timeout.toNanos();
-        errors = new ErrorTally(genesis);
+        this.committee = committee;
+        this.deadlineNanos = deadlineNanos;
+        errors = new ErrorTally(context::getCommittee);
     }
 
     GatewayStart discoverStart() {
         List<Hint> hints = collectHints();
-        if (hints.stream().filter(hint -> hint.status().getIsRevoked()).count() > genesis.getFaultBound()) {
+        if (hints.stream().filter(hint -> hint.status().getIsRevoked()).count() > committee.getFaultBound()) {
             throw new ClientException(ErrorCode.REVOKED, "gateway=" + credentials.getClientId() + " is revoked");
         }
         long openSequence = selectHint(hints, GatewayStatus::getLowestOpenSequence);
         long nextOrdinal = selectHint(hints, GatewayStatus::getNextOrdinal);
         // Every ordinal except the enrolment's belongs to one final sequence number.
-        int enrolmentCount =
-                genesis.initialClients().contains(credentials.getCaller().toIdentity()) ? 0 : 1;
+        int enrolmentCount = context.getGenesis()
+                        .initialClients()
+                        .contains(credentials.getCaller().toIdentity())
+                ? 0
+                : 1;
         NavigableSet<Long> finalSequences =
                 findFinalSequences(hints, openSequence, nextOrdinal - enrolmentCount - openSequence, nextOrdinal);
         addProvenHints(hints, openSequence, finalSequences);
@@ -95,12 +98,12 @@ final class StartDiscovery implements AutoCloseable {
         List<Hint> hints = new ArrayList<>();
         Queue<Integer> unaskedValidators = new ArrayDeque<>(context.listValidators(credentials));
         long askNanos = System.nanoTime();
-        while (hints.size() < genesis.getQuorumSize()) {
+        while (hints.size() < committee.getQuorumSize()) {
             if (deadlineNanos - System.nanoTime() <= 0
                     || errors.findConclusiveError() != null
                     || Thread.currentThread().isInterrupted()) {
                 throw errors.createFailure("replyCount=%s within the timeout; expected quorumSize=%s"
-                        .formatted(hints.size(), genesis.getQuorumSize()));
+                        .formatted(hints.size(), committee.getQuorumSize()));
             }
             if (System.nanoTime() - askNanos >= 0) {
                 unaskedValidators.forEach(this::requestHint);
@@ -108,6 +111,9 @@ final class StartDiscovery implements AutoCloseable {
                 askNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS);
             }
             Reply reply = pollReply();
+            if (context.getCommittee().epoch() != committee.epoch()) {
+                throw new ClientException(ErrorCode.UNAVAILABLE, "epoch=" + committee.epoch() + " has ended");
+            }
             if (reply != null) {
                 try {
                     hints.add(new Hint(reply.connection(), ClientException.joinCall(reply.status())));
@@ -145,14 +151,14 @@ final class StartDiscovery implements AutoCloseable {
                 .map(hint -> field.apply(hint.status()))
                 .sorted(Comparator.reverseOrder())
                 .toList()
-                .get(genesis.getFaultBound());
+                .get(committee.getFaultBound());
     }
 
     /** Finds expectedCount final sequence numbers from openSequence upward, at one validator after another. */
     private NavigableSet<Long> findFinalSequences(
             List<Hint> hints, long openSequence, long expectedCount, long nextOrdinal) {
         NavigableSet<Long> sequences = new TreeSet<>();
-        long endSequence = openSequence + expectedCount + genesis.parameters().sequenceWindow();
+        long endSequence = openSequence + expectedCount + committee.parameters().sequenceWindow();
         List<Hint> sources = new ArrayList<>(hints);
         sources.removeIf(hint -> hint.status().getNextOrdinal() < nextOrdinal);
         // Passes of doubling length keep a validator that denies its receipts from using up the timeout.
@@ -203,7 +209,8 @@ final class StartDiscovery implements AutoCloseable {
         AtomicInteger openCount = new AtomicInteger(hints.size());
         for (Hint hint : hints) {
             proveFinal(hint, sequence).whenComplete((proven, failure) -> {
-                if (failure == null || (isPruned(failure) && prunedCount.incrementAndGet() > genesis.getFaultBound())) {
+                if (failure == null
+                        || (isPruned(failure) && prunedCount.incrementAndGet() > committee.getFaultBound())) {
                     result.complete(sequence);
                 }
                 if (openCount.decrementAndGet() == 0) {

@@ -7,7 +7,6 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.query.HedgedCaller;
 import org.nauset.client.internal.transport.CallbackGuard;
-import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -24,17 +23,9 @@ public final class MemberClient {
     private final ClientContext context;
     private final Credentials credentials;
 
-    /** @throws IllegalArgumentException unless credentials hold the member key that the genesis lists */
+    /** Calls fail with NOT_ENROLLED unless credentials hold the member key of the current epoch. */
     public MemberClient(ClientContext context, Credentials credentials) {
         credentials.checkRole(CallerRole.MEMBER);
-        Caller caller = credentials.getCaller();
-        if (!context.getGenesis()
-                .members()
-                .get(caller.memberIndex())
-                .memberPublicKey()
-                .equals(caller.publicKey())) {
-            throw new IllegalArgumentException("the key is not the member key of memberIndex=" + caller.memberIndex());
-        }
         this.context = context;
         this.credentials = credentials;
     }

@@ -1,11 +1,11 @@
 package org.nauset.client.reader;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
+import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.reader.internal.ReaderDriver;
@@ -22,33 +22,29 @@ public final class EntryReader implements AutoCloseable {
     private long nextPosition;
 
     private EntryReader(
-            ClientContext context,
-            Credentials credentials,
-            long fromPosition,
-            List<Integer> validators,
-            int preferredCount) {
+            ClientContext context, Credentials credentials, long fromPosition, @Nullable Integer pinnedIndex) {
         credentials.checkRole(CallerRole.READER);
         if (fromPosition < 0 || fromPosition > ByteReader.MAX_COUNTER) {
             throw new IllegalArgumentException(
                     "fromPosition=" + fromPosition + "; expected 0 to " + ByteReader.MAX_COUNTER);
         }
-        driver = new ReaderDriver(context, credentials, fromPosition, validators, preferredCount);
+        driver = new ReaderDriver(context, credentials, fromPosition, pinnedIndex);
         nextPosition = fromPosition;
     }
 
     public static EntryReader open(ClientContext context, Credentials credentials, long fromPosition) {
-        return new EntryReader(
-                context,
-                credentials,
-                fromPosition,
-                context.listValidators(credentials),
-                context.getDirectory().getPreferredCount());
+        return new EntryReader(context, credentials, fromPosition, null);
     }
 
-    /** Reads from one validator only. It waits while that one is unavailable, and throws on its other errors. */
+    /** Reads from one validator only. It waits while that one is unavailable, and throws on its other errors. For a validator of an unknown epoch, this call blocks to fetch the proofs. */
     public static EntryReader openPinned(
             ClientContext context, Credentials credentials, long fromPosition, int validatorIndex) {
-        return new EntryReader(context, credentials, fromPosition, List.of(validatorIndex), 1);
+        if (validatorIndex >= context.getCommittee().nextMemberIndex()) {
+            try (ClusterClient client = new ClusterClient(context, credentials)) {
+                client.fetchEpochs();
+            }
+        }
+        return new EntryReader(context, credentials, fromPosition, validatorIndex);
     }
 
     /**

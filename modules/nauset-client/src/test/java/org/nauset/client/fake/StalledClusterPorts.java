@@ -2,6 +2,7 @@ package org.nauset.client.fake;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -14,21 +15,37 @@ import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.GatewayStatus;
 
 /** Sixteen validators in simulated time that answer status calls and order nothing. */
 public final class StalledClusterPorts implements GatewayPorts {
-    private int connectionCount;
+    private final List<Integer> connectedValidators = new ArrayList<>();
+    private final List<Integer> dialedValidators = new ArrayList<>();
 
     private final Random random = new Random(1);
     private final Genesis genesis = DealtCluster.dealLocalCluster(16, 1, random).genesis();
     private final ListMultimap<Long, Runnable> tasksByMillis = ArrayListMultimap.create();
+    private ValidatorDirectory directory = new ValidatorDirectory(genesis.createCommittee(), List.of());
     private long nowMillis;
 
     public int getConnectionCount() {
-        return connectionCount;
+        return connectedValidators.size();
+    }
+
+    public List<Integer> listConnectedValidators() {
+        return List.copyOf(connectedValidators);
+    }
+
+    /** One element per connection that was ever opened. */
+    public List<Integer> listDialedValidators() {
+        return List.copyOf(dialedValidators);
+    }
+
+    public void setCommittee(Committee committee) {
+        directory = new ValidatorDirectory(committee, List.of());
     }
 
     public void runUntil(long endMillis) {
@@ -49,7 +66,7 @@ public final class StalledClusterPorts implements GatewayPorts {
 
     @Override
     public ValidatorDirectory getDirectory() {
-        return new ValidatorDirectory(genesis.getValidatorCount(), List.of());
+        return directory;
     }
 
     @Override
@@ -74,7 +91,8 @@ public final class StalledClusterPorts implements GatewayPorts {
 
     @Override
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
-        connectionCount++;
+        connectedValidators.add(validatorIndex);
+        dialedValidators.add(validatorIndex);
         return new GatewayConnection() {
             private boolean isClosed;
 
@@ -103,7 +121,7 @@ public final class StalledClusterPorts implements GatewayPorts {
             @Override
             public void close() {
                 isClosed = true;
-                connectionCount--;
+                connectedValidators.remove(Integer.valueOf(validatorIndex));
             }
         };
     }

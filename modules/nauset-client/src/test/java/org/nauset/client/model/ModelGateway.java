@@ -48,6 +48,7 @@ final class ModelGateway implements GatewayPorts {
     final Set<Long> forgedSequences = new HashSet<>();
     private final ModelCluster cluster;
     private final GatewaySettings settings;
+    private final ValidatorDirectory directory;
     private final BitSet finalSequences = new BitSet();
     /** The application's journal: the submission time of each instruction without a receipt. */
     private final Map<Long, Long> submissionMillis = new HashMap<>();
@@ -60,6 +61,13 @@ final class ModelGateway implements GatewayPorts {
         settings = GatewaySettings.DEFAULTS.withOrdered(isOrdered);
         this.cluster = cluster;
         this.memberIndex = memberIndex;
+        directory = new ValidatorDirectory(
+                cluster.genesis.createCommittee(),
+                cluster.scenario.incident() == ModelScenario.Incident.CENSOR_ALL_LINKS
+                        ? IntStream.range(0, 7)
+                                .mapToObj(offset -> (memberIndex + offset) % cluster.genesis.getFaultBound())
+                                .toList()
+                        : List.of());
         gateway = openGateway();
     }
 
@@ -123,13 +131,7 @@ final class ModelGateway implements GatewayPorts {
 
     @Override
     public ValidatorDirectory getDirectory() {
-        return new ValidatorDirectory(
-                cluster.scenario.validatorCount(),
-                cluster.scenario.incident() == ModelScenario.Incident.CENSOR_ALL_LINKS
-                        ? IntStream.range(0, 7)
-                                .mapToObj(offset -> (memberIndex + offset) % cluster.genesis.getFaultBound())
-                                .toList()
-                        : List.of());
+        return directory;
     }
 
     @Override

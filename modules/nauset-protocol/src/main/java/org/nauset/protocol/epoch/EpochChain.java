@@ -2,10 +2,12 @@ package org.nauset.protocol.epoch;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.KeyDecoder;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 
 /** Every epoch from the genesis to the newest known one, with their proofs. Immutable. */
 public final class EpochChain {
@@ -60,6 +62,15 @@ public final class EpochChain {
             number--;
         }
         return epochs.get(number);
+    }
+
+    /** The member as the newest epoch up to maxEpochNumber that has it lists it; null if there is none. */
+    public @Nullable Member findMember(int memberIndex, int maxEpochNumber) {
+        Member member = null;
+        for (int number = Math.min(maxEpochNumber, epochs.size() - 1); member == null && number >= 0; number--) {
+            member = epochs.get(number).committee().findMember(memberIndex);
+        }
+        return member;
     }
 
     /** Element i starts epoch i + 1. */

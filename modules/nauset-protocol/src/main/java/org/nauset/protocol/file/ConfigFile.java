@@ -151,8 +151,9 @@ public final class ConfigFile {
     public Map<Integer, NetworkAddress> getAddressTable(String key, int validatorCount) {
         Map<Integer, NetworkAddress> addresses = new LinkedHashMap<>();
         if (hasKey(key) && table.isTable(key)) {
+            Set<String> names = table.getTableOrEmpty(key).keySet();
             for (int validatorIndex = 0; validatorIndex < validatorCount; validatorIndex++) {
-                if (hasKey(key + "." + validatorIndex)) {
+                if (names.contains(Integer.toString(validatorIndex))) {
                     addresses.put(validatorIndex, getAddress(key + "." + validatorIndex));
                 }
             }

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.routing.Backoff;
+import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
@@ -43,13 +45,16 @@ public final class GatewayClaim implements AutoCloseable {
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
     private final Map<Integer, Long> grantNanos = new HashMap<>();
     private final Set<Integer> denyingValidators = new HashSet<>();
+    private final Set<Integer> polledValidators = new HashSet<>();
+    private ValidatorDirectory directory;
     private final ErrorTally errors;
     private boolean isClosed;
 
     private GatewayClaim(ClientContext context, Credentials credentials) {
         this.context = context;
         this.credentials = credentials;
-        errors = new ErrorTally(context.getGenesis());
+        directory = context.getDirectory();
+        errors = new ErrorTally(context::getCommittee);
     }
 
     /**
@@ -65,7 +70,6 @@ public final class GatewayClaim implements AutoCloseable {
             GatewayClaim claim = new GatewayClaim(context, credentials);
             boolean isGranted = false;
             try {
-                context.listValidators(credentials).forEach(claim::requestGrant);
                 isGranted = claim.waitForQuorum(deadlineNanos);
             } finally {
                 if (!isGranted) {
@@ -109,22 +113,52 @@ public final class GatewayClaim implements AutoCloseable {
     /** Returns false if another process contends for the key. */
     private synchronized boolean waitForQuorum(long deadlineNanos) throws InterruptedException {
         long startNanos = System.nanoTime();
-        int quorumSize = context.getGenesis().getQuorumSize();
-        for (long nowNanos = startNanos; countGrants(nowNanos) < quorumSize; nowNanos = System.nanoTime()) {
+        updateValidators();
+        for (long nowNanos = startNanos;
+                countGrants(nowNanos) < directory.getCommittee().getQuorumSize();
+                nowNanos = System.nanoTime()) {
             // Up to f denials may be lies, so they count only once all other validators have had time to answer.
             int toleratedCount = nowNanos - startNanos < GRANT_VALIDITY.toNanos()
-                    ? context.getGenesis().getFaultBound()
+                    ? directory.getCommittee().getFaultBound()
                     : 0;
             if (denyingValidators.size() > toleratedCount) {
                 return false;
             }
             if (nowNanos - deadlineNanos >= 0 || errors.findConclusiveError() != null) {
-                throw errors.createFailure("replyCount=" + countGrants(nowNanos)
-                        + " within the timeout; expected quorumSize=" + quorumSize);
+                throw errors.createFailure(
+                        "replyCount=" + countGrants(nowNanos) + " within the timeout; expected quorumSize="
+                                + directory.getCommittee().getQuorumSize());
             }
             wait(RENEWAL_MILLIS);
         }
         return true;
+    }
+
+    /** Discards the replies of validators that a new epoch has removed or changed, and polls those that it has added. */
+    private void updateValidators() {
+        ValidatorDirectory previous = directory;
+        directory = context.getDirectory();
+        if (directory.equals(previous) && !polledValidators.isEmpty()) {
+            return;
+        }
+        for (ValidatorConnection connection : List.copyOf(connections.values())) {
+            if (!directory.isUnchanged(connection.getValidatorIndex(), previous)) {
+                closeConnection(connection);
+            }
+        }
+        for (int validatorIndex : context.listValidators(credentials)) {
+            if (polledValidators.add(validatorIndex)) {
+                requestGrant(validatorIndex);
+            }
+        }
+    }
+
+    private void closeConnection(ValidatorConnection connection) {
+        int validatorIndex = connection.getValidatorIndex();
+        denyingValidators.remove(validatorIndex);
+        grantNanos.remove(validatorIndex);
+        connections.remove(validatorIndex);
+        connection.close();
     }
 
     private int countGrants(long nowNanos) {
@@ -136,7 +170,8 @@ public final class GatewayClaim implements AutoCloseable {
     }
 
     private synchronized void requestGrant(int validatorIndex) {
-        if (isClosed) {
+        if (isClosed || !directory.hasValidator(validatorIndex)) {
+            polledValidators.remove(validatorIndex);
             return;
         }
         ValidatorConnection connection = connections.computeIfAbsent(
@@ -160,14 +195,14 @@ public final class GatewayClaim implements AutoCloseable {
         try {
             if (ClientException.joinCall(reply).getIsClaimedByOther()) {
                 denyingValidators.add(validatorIndex);
-            } else {
+            } else if (connections.containsKey(validatorIndex)) {
                 grantNanos.put(validatorIndex, requestNanos);
             }
         } catch (ClientException error) {
             errors.addError(validatorIndex, error);
-            connections.remove(validatorIndex);
-            connection.close();
+            closeConnection(connection);
         }
+        updateValidators();
         notifyAll();
         context.selectEventLoop().schedule(() -> requestGrant(validatorIndex), RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
     }

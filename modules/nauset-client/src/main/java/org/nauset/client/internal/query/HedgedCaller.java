@@ -16,6 +16,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -37,24 +38,50 @@ public final class HedgedCaller implements AutoCloseable {
 
     /** Asks one validator, over a connection of its own. */
     public <T> T callValidator(int validatorIndex, Function<ValidatorConnection, CompletableFuture<T>> query) {
-        ValidatorConnection connection = openConnection(validatorIndex);
-        try {
-            return ClientException.joinCall(query.apply(connection));
-        } finally {
-            closeConnection(connection);
-        }
+        return repeatInNewEpochs(context, committee -> {
+            ValidatorConnection connection = openConnection(validatorIndex);
+            try {
+                return ClientException.joinCall(query.apply(connection));
+            } finally {
+                closeConnection(connection);
+            }
+        });
     }
 
     /**
-     * Asks each validator at most once.
+     * Asks each validator at most once per epoch.
      *
      * @throws ClientException with a code that f + 1 validators report, or else UNAVAILABLE with failureMessage
      */
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback queues both results and failures.
     public <T> T callAnyValidator(
             Function<ValidatorConnection, CompletableFuture<T>> query, Duration timeout, String failureMessage) {
         long startNanos = System.nanoTime();
-        ErrorTally errors = new ErrorTally(context.getGenesis());
+        return repeatInNewEpochs(
+                context, committee -> callCommittee(committee, query, startNanos, timeout, failureMessage));
+    }
+
+    /** Repeats attempt if it fails after the epoch has changed, because it has then asked the wrong validators. */
+    public static <T> T repeatInNewEpochs(ClientContext context, Function<Committee, T> attempt) {
+        while (true) {
+            Committee committee = context.getCommittee();
+            try {
+                return attempt.apply(committee);
+            } catch (ClientException error) {
+                if (context.getCommittee().epoch() == committee.epoch()) {
+                    throw error;
+                }
+            }
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback queues both results and failures.
+    private <T> T callCommittee(
+            Committee committee,
+            Function<ValidatorConnection, CompletableFuture<T>> query,
+            long startNanos,
+            Duration timeout,
+            String failureMessage) {
+        ErrorTally errors = new ErrorTally(context::getCommittee);
         List<Integer> validators = context.listValidators(credentials);
         List<ValidatorConnection> connections = new ArrayList<>();
         BlockingQueue<Map.Entry<Integer, CompletableFuture<T>>> replies = new LinkedBlockingQueue<>();
@@ -62,7 +89,9 @@ public final class HedgedCaller implements AutoCloseable {
             int targetCount = 1;
             int notFoundCount = 0;
             int failureCount = 0;
-            while (failureCount < validators.size() && errors.findConclusiveError() == null) {
+            while (failureCount < validators.size()
+                    && errors.findConclusiveError() == null
+                    && context.getCommittee().epoch() == committee.epoch()) {
                 long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos);
                 if (remainingNanos <= 0) {
                     break;
@@ -83,8 +112,7 @@ public final class HedgedCaller implements AutoCloseable {
                 try {
                     return ClientException.joinCall(reply.getValue());
                 } catch (ClientException error) {
-                    if (error.getCode() == ErrorCode.NOT_FOUND
-                            && ++notFoundCount > context.getGenesis().getFaultBound()) {
+                    if (error.getCode() == ErrorCode.NOT_FOUND && ++notFoundCount > committee.getFaultBound()) {
                         throw error;
                     }
                     failureCount++;

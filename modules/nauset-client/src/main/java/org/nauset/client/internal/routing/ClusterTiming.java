@@ -2,7 +2,7 @@ package org.nauset.client.internal.routing;
 
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.BlockHeader;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 
 /** What a gateway's own receipts show about the cluster's speed, and the timeout that follows from it. */
 final class ClusterTiming {
@@ -33,8 +33,8 @@ final class ClusterTiming {
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-    private final double maxBlockBytes;
-    private final double maxBlockEntries;
+    private double maxBlockBytes;
+    private double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
     private double fullness;
 
@@ -50,11 +50,15 @@ final class ClusterTiming {
     private @Nullable BlockHeader newestHeader;
     private @Nullable BlockHeader intervalStartHeader;
 
-    ClusterTiming(Genesis genesis) {
+    ClusterTiming(Committee committee) {
+        setCommittee(committee);
+    }
+
+    void setCommittee(Committee committee) {
         maxBlockBytes =
-                (double) genesis.getValidatorCount() * genesis.parameters().maxUnitBytes();
+                (double) committee.getValidatorCount() * committee.parameters().maxUnitBytes();
         maxBlockEntries =
-                (double) genesis.getValidatorCount() * genesis.parameters().maxUnitInstructions();
+                (double) committee.getValidatorCount() * committee.parameters().maxUnitInstructions();
     }
 
     long getTimeoutMillis() {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
@@ -16,7 +17,12 @@ public interface GatewayPorts {
 
     ClientIdentity getIdentity();
 
+    /** That of the newest epoch that the gateway knows. Cheap and thread-safe. */
     ValidatorDirectory getDirectory();
+
+    default Committee getCommittee() {
+        return getDirectory().getCommittee();
+    }
 
     /** A monotonic clock. Thread-safe. */
     long getMillis();

@@ -2,11 +2,15 @@ package org.nauset.client.internal.routing;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,13 +67,17 @@ final class LinkPool {
     private final GatewayPorts ports;
     private final Function<Link, GatewayConnection.Listener> listenerFactory;
     private final Consumer<Link> closeHandler;
-    private final long windowBytes;
-    private final List<Integer> preferred;
-    private final int homeIndex;
+    private final long windowUnitCount;
+    private ValidatorDirectory directory;
+    private List<Integer> preferred = List.of();
+    /** -1 if the epoch has no preferred validator. */
+    private int homeIndex;
+    /** The validators that need a new link after a change of the epoch. */
+    private final Queue<Integer> changedValidators = new ArrayDeque<>();
     /** Nearest first. */
     private final List<Link> links = new ArrayList<>();
     /** The preferred validators, then the others in random order. Cycling through it reaches an honest one. */
-    private final int[] validatorOrder;
+    private int[] validatorOrder = {};
 
     private final Map<Integer, Penalty> penalties = new HashMap<>();
     /** True from the loss of every link, after many failures, until the next inclusion. */
@@ -84,26 +92,61 @@ final class LinkPool {
     private long nextPollMillis = ClusterTiming.DISTANT_PAST;
     private long nextConnectMillis = ClusterTiming.DISTANT_PAST;
     private long nextReplacementMillis = ClusterTiming.DISTANT_PAST;
-    /** Long.MAX_VALUE while there is a link to home. */
+    /** Long.MAX_VALUE while there is a link to home, or no home. */
     private long nextHomeMillis = ClusterTiming.DISTANT_PAST;
 
     private long nextMaintenanceMillis;
 
     LinkPool(
             GatewayPorts ports,
-            long windowBytes,
+            ValidatorDirectory directory,
+            int windowUnitCount,
             Function<Link, GatewayConnection.Listener> listenerFactory,
             Consumer<Link> closeHandler) {
         this.ports = ports;
-        this.windowBytes = windowBytes;
+        this.directory = directory;
+        this.windowUnitCount = windowUnitCount;
         this.listenerFactory = listenerFactory;
         this.closeHandler = closeHandler;
-        int memberIndex = ports.getIdentity().memberIndex();
-        preferred = ports.getDirectory().listPreferred(memberIndex);
-        homeIndex = preferred.get(0);
-        validatorOrder = Ints.toArray(ports.getDirectory()
-                .listValidators(memberIndex, new Random(ports.getRandom().nextLong())));
+        drawValidatorOrder();
         nextMaintenanceMillis = ports.getMillis() + drawInterval(MAINTENANCE_INTERVAL_MILLIS);
+    }
+
+    /**
+     * Closes the links to removed validators. Maintenance then renews those with another key or address, and gives added
+     * validators the links that they would get in a new pool.
+     */
+    void changeDirectory(ValidatorDirectory next, long nowMillis) {
+        ValidatorDirectory previous = directory;
+        directory = next;
+        drawValidatorOrder();
+        Arrays.stream(validatorOrder)
+                .limit(links.size())
+                .filter(index -> !previous.hasValidator(index))
+                .forEach(changedValidators::add);
+        for (Link link : List.copyOf(links)) {
+            if (!next.hasValidator(link.validatorIndex)) {
+                closeLink(link, nowMillis);
+            } else if (!next.isUnchanged(link.validatorIndex, previous)) {
+                changedValidators.add(link.validatorIndex);
+            }
+        }
+        changedValidators.removeIf(index -> !next.hasValidator(index));
+        nextMaintenanceMillis = nowMillis + drawInterval(MAINTENANCE_INTERVAL_MILLIS);
+    }
+
+    private void drawValidatorOrder() {
+        int memberIndex = ports.getIdentity().memberIndex();
+        preferred = directory.listPreferred(memberIndex);
+        homeIndex = preferred.isEmpty() ? -1 : preferred.get(0);
+        nextHomeMillis = homeIndex < 0 || findLink(homeIndex) != null ? Long.MAX_VALUE : ClusterTiming.DISTANT_PAST;
+        validatorOrder = Ints.toArray(directory.listValidators(
+                memberIndex, new Random(ports.getRandom().nextLong())));
+        orderIndex = 0;
+    }
+
+    private @Nullable Link findLink(int validatorIndex) {
+        return findNearest(link -> link.validatorIndex == validatorIndex);
     }
 
     /** Nearest first. The caller must not modify the list. */
@@ -205,7 +248,7 @@ final class LinkPool {
         // Any 2f + 1 validators include f + 1 honest ones.
         long targetCount = Math.min(
                 validatorOrder.length,
-                Math.min(2L * ports.getGenesis().getFaultBound() + 1, BASE_LINK_COUNT)
+                Math.min(2L * directory.getCommittee().getFaultBound() + 1, BASE_LINK_COUNT)
                         + Math.max(openUnitCount, envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK));
         boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
         if (isInOutage && !isBusy && openUnitCount == 0 && links.size() < 2) {
@@ -225,7 +268,9 @@ final class LinkPool {
                 changeOneLink(targetCount, isBusy, nowMillis);
             }
         }
-        long dueMillis = Math.min(nextHomeMillis, links.size() == targetCount ? Long.MAX_VALUE : nextMaintenanceMillis);
+        long dueMillis = Math.min(
+                nextHomeMillis,
+                links.size() == targetCount && changedValidators.isEmpty() ? Long.MAX_VALUE : nextMaintenanceMillis);
         return demand == Demand.NONE
                 ? dueMillis
                 : Math.min(
@@ -279,6 +324,10 @@ final class LinkPool {
     }
 
     private void changeOneLink(long targetCount, boolean isBusy, long nowMillis) {
+        if (!changedValidators.isEmpty()) {
+            renewLink(changedValidators.element(), targetCount, nowMillis);
+            return;
+        }
         if (links.size() < targetCount) {
             openNextLink(nowMillis);
             return;
@@ -300,11 +349,22 @@ final class LinkPool {
         }
     }
 
+    /** The new link replaces the one to the same validator, or else, in a full pool, the oldest unused standby. */
+    private void renewLink(int validatorIndex, long targetCount, long nowMillis) {
+        Optional.ofNullable(findLink(validatorIndex))
+                .or(() -> links.stream()
+                        .filter(link -> links.size() >= targetCount && !link.isPreferred() && link.isIdle())
+                        .min(Comparator.comparingLong(
+                                link -> Math.max(link.getLastSendMillis(), link.getStateMillis()))))
+                .ifPresent(link -> closeLink(link, nowMillis));
+        openLink(validatorIndex, nowMillis);
+    }
+
     private void openNextLink(long nowMillis) {
         for (int count = 0; count < validatorOrder.length; count++) {
             int validatorIndex = validatorOrder[orderIndex];
             orderIndex = (orderIndex + 1) % validatorOrder.length;
-            if (validatorIndex != homeIndex && findNearest(link -> link.validatorIndex == validatorIndex) == null) {
+            if (validatorIndex != homeIndex && findLink(validatorIndex) == null) {
                 openLink(validatorIndex, nowMillis);
                 return;
             }
@@ -312,13 +372,13 @@ final class LinkPool {
     }
 
     private void openLink(int validatorIndex, long nowMillis) {
-
+        changedValidators.removeIf(index -> index == validatorIndex);
         int preferenceRank =
                 preferred.contains(validatorIndex) ? preferred.indexOf(validatorIndex) - preferred.size() : 0;
         Link link = new Link(
                 validatorIndex,
                 preferenceRank,
-                windowBytes,
+                windowUnitCount * directory.getCommittee().parameters().maxUnitBytes(),
                 created -> ports.openConnection(validatorIndex, listenerFactory.apply(created)),
                 nowMillis);
         // The call authenticates the connection and measures the round trip.

@@ -51,7 +51,6 @@ public final class Router {
     private final GatewayPorts ports;
     private final Listener listener;
     private final boolean isOrdered;
-    private final long unitBytes;
     private final ClusterTiming timing;
     private final OpenEnvelopes envelopes = new OpenEnvelopes();
     private final SlidingCounter envelopesPerSecond = new SlidingCounter(4, 250);
@@ -60,6 +59,7 @@ public final class Router {
     private final LossDetector lossDetector;
     private final ReceiptSources sources;
     private final CongestionMonitor congestion;
+    private ValidatorDirectory directory;
     private boolean hasHadReadyLink;
 
     /** Both are cleared by a receipt. */
@@ -71,12 +71,13 @@ public final class Router {
         this.ports = ports;
         this.listener = listener;
         this.isOrdered = isOrdered;
-        unitBytes = ports.getGenesis().parameters().maxUnitBytes();
-        timing = new ClusterTiming(ports.getGenesis());
+        directory = ports.getDirectory();
+        timing = new ClusterTiming(directory.getCommittee());
         sources = new ReceiptSources(timing, nextOrdinal);
         pool = new LinkPool(
                 ports,
-                unitBytes * (isOrdered ? ORDERED_WINDOW_UNIT_COUNT : WINDOW_UNIT_COUNT),
+                directory,
+                isOrdered ? ORDERED_WINDOW_UNIT_COUNT : WINDOW_UNIT_COUNT,
                 LinkListener::new,
                 this::handleClosedLink);
         congestion = new CongestionMonitor(timing, pool, ports.getRandom());
@@ -106,6 +107,11 @@ public final class Router {
     /** Does everything that is due. Returns the time of the next step, or Long.MAX_VALUE if only an input needs one. */
     public long runStep() {
         long nowMillis = ports.getMillis();
+        if (ports.getCommittee().epoch() != directory.getCommittee().epoch()) {
+            directory = ports.getDirectory();
+            timing.setCommittee(directory.getCommittee());
+            pool.changeDirectory(directory, nowMillis);
+        }
         for (Link link : pool.getLinks()) {
             lossDetector.checkLink(link, nowMillis);
             checkProof(link);
@@ -114,7 +120,10 @@ public final class Router {
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
         sendQueued(false, nowMillis);
         // More links into a saturated cluster would only take more places in its queues.
-        long openUnitCount = timing.isLoaded() ? 0 : envelopes.getSizeBytes() / unitBytes;
+        long openUnitCount = timing.isLoaded()
+                ? 0
+                : envelopes.getSizeBytes()
+                        / directory.getCommittee().parameters().maxUnitBytes();
         long dueMillis = pool.maintainLinks(
                 computeDemand(waitedMillis, silenceMillis),
                 envelopesPerSecond.getSum(nowMillis),

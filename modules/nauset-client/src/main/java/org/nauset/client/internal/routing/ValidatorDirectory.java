@@ -1,38 +1,67 @@
 package org.nauset.client.internal.routing;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
 
-/** The order in which a client tries validators. Immutable. */
+/** The validators of one epoch, and the order in which a client tries them. Absent ones are left out. Immutable. */
 public final class ValidatorDirectory {
-    private final int validatorCount;
+    private final Committee committee;
     private final List<Integer> preferredValidators;
 
-    public ValidatorDirectory(int validatorCount, List<Integer> preferredValidators) {
-        this.validatorCount = validatorCount;
-        this.preferredValidators = preferredValidators.stream().distinct().toList();
+    public ValidatorDirectory(Committee committee, List<Integer> preferredValidators) {
+        this.committee = committee;
+        this.preferredValidators = preferredValidators.stream()
+                .distinct()
+                .filter(this::hasValidator)
+                .toList();
     }
 
-    /** The configured validators, or else the member's own. */
+    public Committee getCommittee() {
+        return committee;
+    }
+
+    public boolean hasValidator(int validatorIndex) {
+        return committee.findRecipient(validatorIndex) != null;
+    }
+
+    /** Whether a connection that was opened in the epoch of previous has the right address and key in this one. */
+    public boolean isUnchanged(int validatorIndex, ValidatorDirectory previous) {
+        Member member = committee.findRecipient(validatorIndex);
+        Member previousMember = previous.committee.findMember(validatorIndex);
+        return member != null
+                && previousMember != null
+                && member.validatorPublicKey().equals(previousMember.validatorPublicKey())
+                && member.clientAddress().equals(previousMember.clientAddress());
+    }
+
+    /** The configured validators, or else the member's own. Empty if this epoch has none of them. */
     public List<Integer> listPreferred(int memberIndex) {
-        return preferredValidators.isEmpty() ? List.of(memberIndex) : preferredValidators;
-    }
-
-    /** The length of the fixed prefix of {@link #listValidators}. */
-    public int getPreferredCount() {
-        return Math.max(1, preferredValidators.size());
+        return preferredValidators.isEmpty() && hasValidator(memberIndex) ? List.of(memberIndex) : preferredValidators;
     }
 
     /** All validators: the preferred ones, then the others in random order. */
     public List<Integer> listValidators(int memberIndex, Random random) {
-        List<Integer> validators = new ArrayList<>(listPreferred(memberIndex));
-        IntStream.range(0, validatorCount)
-                .filter(index -> !listPreferred(memberIndex).contains(index))
+        List<Integer> preferred = listPreferred(memberIndex);
+        List<Integer> validators = new ArrayList<>(preferred);
+        committee.listRecipients().stream()
+                .map(Member::memberIndex)
+                .filter(index -> !preferred.contains(index))
                 .forEach(validators::add);
-        Collections.shuffle(validators.subList(getPreferredCount(), validatorCount), random);
+        Collections.shuffle(validators.subList(preferred.size(), validators.size()), random);
         return validators;
+    }
+
+    /** The validator with the next higher index, or else the one with the lowest. */
+    public int findSuccessor(int validatorIndex) {
+        List<Integer> indexes = Lists.transform(committee.listRecipients(), Member::memberIndex);
+        return indexes.stream()
+                .filter(index -> index > validatorIndex)
+                .findFirst()
+                .orElse(indexes.get(0));
     }
 }

@@ -2,6 +2,7 @@ package org.nauset.client.internal.transport;
 
 import com.google.common.net.InetAddresses;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.ChannelOption;
@@ -17,7 +18,6 @@ import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -26,10 +26,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.AuthenticationToken;
+import org.nauset.protocol.api.EpochMetadata;
+import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
@@ -46,8 +51,8 @@ public final class ClientRuntime implements AutoCloseable {
 
     private final Genesis genesis;
     private final SigningContext signingContext;
-    private final List<NetworkAddress> addresses;
-    private final Map<Integer, SslContext> tlsContexts = new ConcurrentHashMap<>();
+    private final Map<Integer, NetworkAddress> addressOverrides;
+    private final Map<Member, SslContext> tlsContexts = new ConcurrentHashMap<>();
     private final EventLoopGroup eventLoops;
     private final ExecutorService handshakeExecutor;
     /** Separate from the handshakes, so that a mass failover delays no receipt. */
@@ -55,12 +60,15 @@ public final class ClientRuntime implements AutoCloseable {
 
     private final ExecutorService workerExecutor = createExecutor(WORKER_THREAD_COUNT, "nauset-client-worker");
 
-    /** @param addresses the client addresses, by validator index */
+    /** @param addressOverrides by validator index, in place of the members' client addresses */
     public ClientRuntime(
-            Genesis genesis, SigningContext signingContext, List<NetworkAddress> addresses, int threadCount) {
+            Genesis genesis,
+            SigningContext signingContext,
+            Map<Integer, NetworkAddress> addressOverrides,
+            int threadCount) {
         this.genesis = genesis;
         this.signingContext = signingContext;
-        this.addresses = List.copyOf(addresses);
+        this.addressOverrides = Map.copyOf(addressOverrides);
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 CallbackGuard.createThreadFactory("nauset-client-io"),
@@ -81,11 +89,12 @@ public final class ClientRuntime implements AutoCloseable {
     }
 
     /** Does not block. All of the channel's I/O and callbacks run on eventLoop. */
-    public ManagedChannel openChannel(int validatorIndex, EventLoop eventLoop) {
+    public ManagedChannel openChannel(Member member, EventLoop eventLoop) {
         if (eventLoop.isShuttingDown()) {
             throw new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
         }
-        NetworkAddress address = addresses.get(validatorIndex);
+        NetworkAddress address =
+                addressOverrides.getOrDefault(member.memberIndex(), NetworkAddress.parse(member.clientAddress()));
         NettyChannelBuilder builder = InetAddresses.isInetAddress(address.host())
                 ? NettyChannelBuilder.forAddress(address.resolveAddress())
                 : NettyChannelBuilder.forAddress(address.host(), address.port());
@@ -94,8 +103,8 @@ public final class ClientRuntime implements AutoCloseable {
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .executor(eventLoop)
                 .offloadExecutor(handshakeExecutor)
-                .sslContext(tlsContexts.computeIfAbsent(validatorIndex, this::createTlsContext))
-                .overrideAuthority(TlsIdentity.getServerName(validatorIndex))
+                .sslContext(tlsContexts.computeIfAbsent(member, this::createTlsContext))
+                .overrideAuthority(TlsIdentity.getServerName(member.memberIndex()))
                 .disableRetry()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ApiMessages.MAX_MESSAGE_BYTES)
@@ -104,6 +113,18 @@ public final class ClientRuntime implements AutoCloseable {
                 .keepAliveWithoutCalls(true)
                 .keepAliveTime(2L * ApiMessages.KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .build();
+    }
+
+    /** The metadata of each call to member's validator, by a client that knows epoch. */
+    public Metadata createHeaders(Credentials credentials, Member member, int epoch) {
+        TokenAudience audience = TokenAudience.create(genesis, member.memberIndex(), member.validatorPublicKey());
+        Metadata headers = new Metadata();
+        headers.put(
+                AuthenticationToken.METADATA_KEY,
+                AuthenticationToken.sign(signingContext, credentials.getCaller(), credentials.getKey(), audience)
+                        .encode());
+        EpochMetadata.writeEpoch(headers, epoch);
+        return headers;
     }
 
     @Override
@@ -119,14 +140,12 @@ public final class ClientRuntime implements AutoCloseable {
         return Executors.newFixedThreadPool(threadCount, CallbackGuard.createThreadFactory(poolName));
     }
 
-    private SslContext createTlsContext(int validatorIndex) {
+    private SslContext createTlsContext(Member member) {
         try {
             SslContext context = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
                     .trustManager(ValidatorTrustManager.createForValidator(
-                            signingContext,
-                            validatorIndex,
-                            genesis.members().get(validatorIndex).validatorPublicKey()))
+                            signingContext, member.memberIndex(), member.validatorPublicKey()))
                     .build();
             // Independent clients share this object, and must not resume one another's sessions.
             ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);

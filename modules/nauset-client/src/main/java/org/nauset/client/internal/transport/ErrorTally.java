@@ -5,9 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The last error of each validator. One validator's error may be a lie; f + 1 equal codes include an honest one. */
@@ -20,19 +22,19 @@ public final class ErrorTally {
 
     private record Failure(ClientException error, long timeMillis) {}
 
-    private final Genesis genesis;
+    private final Supplier<Committee> committee;
     private final LongSupplier clockMillis;
     private final Map<Integer, Failure> failures = new LinkedHashMap<>();
     private final Map<Integer, ClientException> errors = Maps.transformValues(failures, Failure::error);
     /** When the set of failed validators last grew. */
     private long growthMillis;
 
-    public ErrorTally(Genesis genesis) {
-        this(genesis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    public ErrorTally(Supplier<Committee> committee) {
+        this(committee, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     }
 
-    public ErrorTally(Genesis genesis, LongSupplier clockMillis) {
-        this.genesis = genesis;
+    public ErrorTally(Supplier<Committee> committee, LongSupplier clockMillis) {
+        this.committee = committee;
         this.clockMillis = clockMillis;
     }
 
@@ -54,7 +56,7 @@ public final class ErrorTally {
 
     /** Whether an honest validator is among those whose last error has this code. */
     public boolean isConfirmed(ErrorCode code) {
-        return countErrors(code) > genesis.getFaultBound();
+        return countErrors(code) > committee.get().getFaultBound();
     }
 
     public void clear() {
@@ -67,10 +69,12 @@ public final class ErrorTally {
      * includes an honest signer of every enrolment's block, so it suffices for NOT_ENROLLED.
      */
     public @Nullable ClientException findConclusiveError() {
-        boolean hasTriedAll = errors.size() == genesis.getValidatorCount()
-                || (errors.size() >= genesis.getQuorumSize()
+        Committee current = committee.get();
+        long failedCount = streamErrors().count();
+        boolean hasTriedAll = failedCount >= current.listRecipients().size()
+                || (failedCount >= current.getQuorumSize()
                         && clockMillis.getAsLong() - growthMillis >= ANSWER_TIMEOUT_MILLIS);
-        boolean isUnknownToQuorum = countErrors(ErrorCode.NOT_ENROLLED) >= genesis.getQuorumSize();
+        boolean isUnknownToQuorum = countErrors(ErrorCode.NOT_ENROLLED) >= current.getQuorumSize();
         for (ClientException error : errors.values()) {
             ErrorCode code = error.getCode();
             boolean isCandidate = !error.isRetryable()
@@ -84,7 +88,13 @@ public final class ErrorTally {
     }
 
     private long countErrors(ErrorCode code) {
-        return errors.values().stream().filter(error -> error.getCode() == code).count();
+        return streamErrors().filter(error -> error.getCode() == code).count();
+    }
+
+    /** The fault bound does not cover former members. */
+    private Stream<ClientException> streamErrors() {
+        Committee current = committee.get();
+        return Maps.filterKeys(errors, index -> current.findMember(index) != null).values().stream();
     }
 
     /** The conclusive error if there is one, and otherwise UNAVAILABLE with message and the first validator's error. */

@@ -67,7 +67,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
     @Override
     public void requestStatus() {
         connection
-                .callUnary(
+                .callUnaryWithoutDelay(
                         NausetGrpc.getGetGatewayStatusMethod(),
                         GetGatewayStatusRequest.getDefaultInstance(),
                         STATUS_TIMEOUT)
@@ -189,6 +189,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
             if (!equals(receiptStream)) {
                 return;
             }
+            connection.reportEpoch(batch.getEpoch(), false);
             if (batch.getProofsCount() > 0 && nextOrdinal + batch.getProofsCount() <= listener.getNextOrdinal()) {
                 nextOrdinal += batch.getProofsCount();
                 deliverReceipts(List.of());

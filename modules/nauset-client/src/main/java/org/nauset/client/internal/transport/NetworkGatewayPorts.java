@@ -3,6 +3,7 @@ package org.nauset.client.internal.transport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FutureListener;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.epoch.EpochFollower;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
@@ -20,7 +22,11 @@ import org.nauset.protocol.genesis.Genesis;
 
 /** Runs a gateway on one event loop of a context, with gRPC connections. */
 public final class NetworkGatewayPorts implements GatewayPorts {
+    /** 9,000 gateways then fetch a proof of 150 validators at 2.3 MB/s from each of 64. */
+    private static final Duration MAX_EPOCH_FETCH_DELAY = Duration.ofSeconds(4);
+
     private final ClientContext context;
+    private final EpochFollower epochs;
     private final Credentials credentials;
     private final Digest gatewayId;
     private final EventLoop eventLoop;
@@ -31,6 +37,7 @@ public final class NetworkGatewayPorts implements GatewayPorts {
     public NetworkGatewayPorts(ClientContext context, Credentials credentials) {
         this.context = context;
         this.credentials = credentials;
+        epochs = context.createEpochFollower(MAX_EPOCH_FETCH_DELAY);
         gatewayId = credentials.getClientId();
         eventLoop = context.selectEventLoop();
         signer = new EnvelopeSigner(context, credentials.getKey(), eventLoop);
@@ -48,7 +55,7 @@ public final class NetworkGatewayPorts implements GatewayPorts {
 
     @Override
     public ValidatorDirectory getDirectory() {
-        return context.getDirectory();
+        return epochs.getDirectory();
     }
 
     @Override
@@ -81,7 +88,7 @@ public final class NetworkGatewayPorts implements GatewayPorts {
 
     @Override
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
-        ValidatorConnection connection = context.openConnection(credentials, validatorIndex, eventLoop);
+        ValidatorConnection connection = epochs.openConnection(credentials, validatorIndex, eventLoop);
         return new GrpcGatewayConnection(context, connection, eventLoop, gatewayId, listener);
     }
 

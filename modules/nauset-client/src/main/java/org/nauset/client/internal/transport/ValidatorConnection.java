@@ -23,13 +23,15 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.api.AuthenticationToken;
+import org.nauset.protocol.api.EpochMetadata;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GetEpochsRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
@@ -38,17 +40,28 @@ import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** One authenticated connection to one validator. Thread-safe; callbacks run on its event loop. */
 public final class ValidatorConnection implements AutoCloseable {
+    /** Receives the epoch that a validator claims to be in. */
+    @FunctionalInterface
+    public interface EpochHandler {
+        /** The result completes normally once the epoch is known, or the validator has failed to prove it. */
+        CompletableFuture<?> handleEpoch(ValidatorConnection connection, int reportedEpoch, boolean isRefusal);
+    }
+
     private final int validatorIndex;
     private final ManagedChannel channel;
-    private final byte[] token;
+    private final Metadata callHeaders;
+    private final EpochHandler epochHandler;
 
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final Set<ClientCall<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
+    private volatile CompletableFuture<?> epochFetch = CompletableFuture.completedFuture(null);
 
-    public ValidatorConnection(int validatorIndex, ManagedChannel channel, byte[] token) {
+    public ValidatorConnection(
+            int validatorIndex, ManagedChannel channel, Metadata callHeaders, EpochHandler epochHandler) {
         this.validatorIndex = validatorIndex;
         this.channel = channel;
-        this.token = token;
+        this.callHeaders = callHeaders;
+        this.epochHandler = epochHandler;
     }
 
     public int getValidatorIndex() {
@@ -66,14 +79,45 @@ public final class ValidatorConnection implements AutoCloseable {
         return startCall(method, CallOptions.DEFAULT, messageHandler, endHandler);
     }
 
-    /** The result fails with a ClientException, at the latest after timeout. */
+    /**
+     * The result fails with a ClientException after timeout. If the validator reports a new epoch, the result is delayed
+     * until that has been fetched, so the caller judges it by the current committee.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback passes the failure on.
     public <Q, R> CompletableFuture<R> callUnary(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        CompletableFuture<R> delayedReply = new CompletableFuture<>();
+        callUnaryWithoutDelay(method, request, timeout).whenComplete((reply, failure) -> {
+            epochFetch.thenRun(() -> {
+                if (failure == null) {
+                    delayedReply.complete(reply);
+                } else {
+                    delayedReply.completeExceptionally(failure);
+                }
+            });
+        });
+        return delayedReply;
+    }
+
+    /** The reply is not verified. */
+    public CompletableFuture<EpochProofs> requestEpochs(int knownEpoch, Duration timeout) {
+        GetEpochsRequest request =
+                GetEpochsRequest.newBuilder().setKnownEpoch(knownEpoch).build();
+        return callUnaryWithoutDelay(NausetGrpc.getGetEpochsMethod(), request, timeout);
+    }
+
+    <Q, R> CompletableFuture<R> callUnaryWithoutDelay(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
         ClientCall<Q, R> call = startCall(method, options, reply::complete, reply::completeExceptionally);
         call.sendMessage(request);
         call.halfClose();
         return reply;
+    }
+
+    void reportEpoch(int epoch, boolean isRefusal) {
+        if (epoch > 0) {
+            epochFetch = epochHandler.handleEpoch(this, epoch, isRefusal);
+        }
     }
 
     public CompletableFuture<ValidatorStatus> requestStatus(Duration timeout) {
@@ -171,7 +215,7 @@ public final class ValidatorConnection implements AutoCloseable {
             Consumer<R> messageHandler,
             Consumer<ClientException> endHandler) {
         Metadata headers = new Metadata();
-        headers.put(AuthenticationToken.METADATA_KEY, token);
+        headers.merge(callHeaders);
         // A client inside a gRPC server must not inherit the deadline and cancellation of the call that it serves.
         Context callerContext = Context.ROOT.attach();
         ClientCall<Q, R> call;
@@ -184,6 +228,11 @@ public final class ValidatorConnection implements AutoCloseable {
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
+                    public void onHeaders(Metadata responseHeaders) {
+                        reportEpoch(EpochMetadata.readEpoch(responseHeaders), false);
+                    }
+
+                    @Override
                     public void onMessage(R message) {
                         if (!isClosed.get()) {
                             messageHandler.accept(message);
@@ -193,6 +242,7 @@ public final class ValidatorConnection implements AutoCloseable {
                     @Override
                     public void onClose(Status status, Metadata trailers) {
                         hasEnded.set(true);
+                        reportEpoch(EpochMetadata.readEpoch(trailers), !status.isOk());
                         openCalls.remove(call);
                         endHandler.accept(ClientException.createForValidator(
                                 validatorIndex, readError(method, status, trailers)));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.client.reader.EntryBlock;
@@ -46,6 +47,7 @@ public final class ReaderDriver implements AutoCloseable {
     // Only the event loop uses these fields.
     private final SourceSelector selector;
     private final ErrorTally errors;
+    private ValidatorDirectory directory;
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
     private final Map<Integer, EntryCall> calls = new HashMap<>();
 
@@ -59,22 +61,19 @@ public final class ReaderDriver implements AutoCloseable {
     private volatile ReaderStatistics statistics;
     private boolean isStarted;
 
-    /** @param validators in order of preference; with only one, the reader is pinned to it */
+    /** @param pinnedIndex the only validator to read from, or null */
     public ReaderDriver(
-            ClientContext context,
-            Credentials credentials,
-            long fromPosition,
-            List<Integer> validators,
-            int preferredCount) {
+            ClientContext context, Credentials credentials, long fromPosition, @Nullable Integer pinnedIndex) {
         this.context = context;
         this.credentials = credentials;
         eventLoop = context.selectEventLoop();
-        isPinned = validators.size() == 1;
-        errors = new ErrorTally(context.getGenesis());
+        isPinned = pinnedIndex != null;
+        directory = context.getDirectory();
+        errors = new ErrorTally(context::getCommittee);
         selector = new SourceSelector(
-                validators,
-                preferredCount,
-                context.getGenesis().getFaultBound(),
+                pinnedIndex == null ? context.listValidators(credentials) : List.of(pinnedIndex),
+                isPinned ? 1 : countPreferred(),
+                directory.getCommittee().getFaultBound(),
                 fromPosition,
                 new Port(),
                 new SplittableRandom());
@@ -152,6 +151,7 @@ public final class ReaderDriver implements AutoCloseable {
             try {
                 checkOpen();
                 event.run();
+                updateValidators();
                 selector.advanceTime(getNowMillis());
                 if (selector.isUpToDate()) {
                     lastError = null;
@@ -161,6 +161,22 @@ public final class ReaderDriver implements AutoCloseable {
                 closeReader(exception);
             }
         });
+    }
+
+    private void updateValidators() {
+        ValidatorDirectory previous = directory;
+        directory = context.getDirectory();
+        if (!isPinned && !directory.equals(previous)) {
+            selector.changeValidators(
+                    context.listValidators(credentials),
+                    countPreferred(),
+                    directory.getCommittee().getFaultBound(),
+                    index -> directory.isUnchanged(index, previous));
+        }
+    }
+
+    private int countPreferred() {
+        return directory.listPreferred(credentials.getCaller().memberIndex()).size();
     }
 
     private void executeTask(Runnable task) {
@@ -277,7 +293,11 @@ public final class ReaderDriver implements AutoCloseable {
 
         @Override
         public void closeConnection(int validatorIndex) {
-            Objects.requireNonNull(connections.remove(validatorIndex)).close();
+            // A standby has no connection before its first status request.
+            ValidatorConnection connection = connections.remove(validatorIndex);
+            if (connection != null) {
+                connection.close();
+            }
         }
 
         @Override

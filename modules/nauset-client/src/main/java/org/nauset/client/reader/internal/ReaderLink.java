@@ -5,8 +5,8 @@ final class ReaderLink {
     static final long UNKNOWN_ROUND_TRIP = Long.MAX_VALUE;
 
     final int validatorIndex;
-    final boolean isPreferred;
 
+    boolean isPreferred;
     boolean isConnected;
     boolean isAwaitingStatus;
     /** The first reply of a connection includes its handshake, so it is no round trip sample. */
@@ -26,9 +26,8 @@ final class ReaderLink {
     /** Since its last block. */
     int failureCount;
 
-    ReaderLink(int validatorIndex, boolean isPreferred) {
+    ReaderLink(int validatorIndex) {
         this.validatorIndex = validatorIndex;
-        this.isPreferred = isPreferred;
     }
 
     boolean isSuspect(long nowMillis) {

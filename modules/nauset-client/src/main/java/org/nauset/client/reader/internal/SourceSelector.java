@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +85,15 @@ final class SourceSelector {
             ReaderPort port,
             RandomGenerator random) {
         this.port = port;
-        pool = new StandbyPool(validators, preferredCount, Math.max(faultBound + 1, MAX_RANGE_COUNT), port, random);
+        pool = new StandbyPool(port, random);
         buffer = new BlockBuffer(fromPosition, port::deliverBlock);
+        changeValidators(validators, preferredCount, faultBound, index -> false);
+    }
+
+    /** Applies a new epoch. Only the validators for which isUnchanged holds keep their connections. */
+    void changeValidators(List<Integer> validators, int preferredCount, int faultBound, IntPredicate isUnchanged) {
+        closeStreams(stream -> !isUnchanged.test(stream.link.validatorIndex));
+        pool.changeValidators(validators, preferredCount, Math.max(faultBound + 1, MAX_RANGE_COUNT), isUnchanged);
     }
 
     /** Makes every decision. Call it after each event, and several times per step. */

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -20,17 +21,29 @@ final class StandbyPool {
     private static final int MAX_RETRY_DOUBLINGS = 4;
 
     private final Map<Integer, ReaderLink> links = new LinkedHashMap<>();
-    private final int standbyCount;
     private final ReaderPort port;
     private final RandomGenerator random;
+    private int standbyCount;
 
-    /** @param validators in order of preference; the first preferredCount are always connected */
-    StandbyPool(
-            List<Integer> validators, int preferredCount, int standbyCount, ReaderPort port, RandomGenerator random) {
-        validators.forEach(index -> links.put(index, new ReaderLink(index, links.size() < preferredCount)));
-        this.standbyCount = standbyCount;
+    StandbyPool(ReaderPort port, RandomGenerator random) {
         this.port = port;
         this.random = random;
+    }
+
+    /** @param validators in order of preference; the first preferredCount are always connected */
+    void changeValidators(List<Integer> validators, int preferredCount, int newStandbyCount, IntPredicate isUnchanged) {
+        standbyCount = newStandbyCount;
+        Map<Integer, ReaderLink> previousLinks = new LinkedHashMap<>(links);
+        links.clear();
+        for (int index : validators) {
+            ReaderLink link = Objects.requireNonNullElseGet(
+                    isUnchanged.test(index) ? previousLinks.remove(index) : null, () -> new ReaderLink(index));
+            link.isPreferred = links.size() < preferredCount;
+            links.put(index, link);
+        }
+        previousLinks.values().stream()
+                .filter(link -> link.isConnected)
+                .forEach(link -> port.closeConnection(link.validatorIndex));
     }
 
     ReaderLink getLink(int validatorIndex) {

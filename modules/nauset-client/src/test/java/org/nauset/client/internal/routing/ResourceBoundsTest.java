@@ -34,7 +34,8 @@ class ResourceBoundsTest {
 
     @Test
     void addsLinksWhileBusyAndClosesThemWhenIdle() {
-        LinkPool pool = new LinkPool(ports, 1 << 20, link -> new GatewayConnection.Listener() {}, link -> {});
+        LinkPool pool =
+                new LinkPool(ports, ports.getDirectory(), 1, link -> new GatewayConnection.Listener() {}, link -> {});
 
         maintainLinks(pool, 2000, 10_000);
         assertThat(ports.getConnectionCount()).isEqualTo(ports.getGenesis().getValidatorCount());

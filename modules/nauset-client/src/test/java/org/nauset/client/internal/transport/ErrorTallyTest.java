@@ -12,8 +12,8 @@ import org.nauset.protocol.grpc.ErrorCode;
 /** Seven validators, so f is 2 and a quorum is 5. Times are simulated. */
 class ErrorTallyTest {
     private long nowMillis;
-    private final ErrorTally errors =
-            new ErrorTally(DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis(), () -> nowMillis);
+    private final ErrorTally errors = new ErrorTally(
+            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis()::createCommittee, () -> nowMillis);
 
     @Test
     void concludesNothingFromOneDiskReplacementPerHour() {

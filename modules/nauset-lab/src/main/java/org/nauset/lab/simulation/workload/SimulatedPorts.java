@@ -38,6 +38,7 @@ final class SimulatedPorts implements GatewayPorts {
     /** These accept the gateway's connections and ignore its envelopes and receipt streams, for the whole run. */
     private final List<Integer> hostileValidators = new ArrayList<>();
 
+    private final ValidatorDirectory directory;
     private final long clockOffsetMillis;
 
     SimulatedPorts(
@@ -62,6 +63,7 @@ final class SimulatedPorts implements GatewayPorts {
                     .forEach(hostileValidators::add);
             context.coverage().incrementCount("gateways_with_hostile_first_links");
         }
+        directory = new ValidatorDirectory(keys.getGenesis().createCommittee(), hostileValidators);
     }
 
     void addReceipt(Receipt receipt) {
@@ -81,7 +83,7 @@ final class SimulatedPorts implements GatewayPorts {
 
     @Override
     public ValidatorDirectory getDirectory() {
-        return new ValidatorDirectory(validators.size(), hostileValidators);
+        return directory;
     }
 
     @Override

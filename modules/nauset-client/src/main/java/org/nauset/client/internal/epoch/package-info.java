@@ -1,0 +1,5 @@
+/** Follows changes of the committee. */
+@NullMarked
+package org.nauset.client.internal.epoch;
+
+import org.jspecify.annotations.NullMarked;

@@ -10,8 +10,8 @@ import org.nauset.protocol.genesis.Committee;
  * busiest creators, so faulty ones cannot raise the estimate above the honest creators' total.
  */
 public final class LoadEstimator {
-    /** The backlog of a 5 s stall at the standard load then stays near the threshold. */
-    private static final double TIME_CONSTANT_SECONDS = 3;
+    /** Until the delays apply, the cluster has half its capacity, so a sudden overload must turn them on within a second. */
+    private static final double TIME_CONSTANT_SECONDS = 1;
 
     /** At the round interval, at most f creators fill more than this fraction of max_unit_bytes. */
     private static final double MAX_FILL_FRACTION = 0.6;

@@ -18,6 +18,8 @@ final class LoadEstimatorTest {
     private final LoadEstimator estimator =
             new LoadEstimator(GENESIS.createCommittee(), CoreSettings.createDefaults(0, 0), 0);
 
+    private long nowMillis;
+
     @Test
     void faultyCreatorsCannotTurnOnDelaysAtTheStandardLoad() {
         ClusterLoad load = runRounds(creator -> creator < GENESIS.getFaultBound() ? 1_000_000 : 40_000 / 11, 300);
@@ -42,15 +44,28 @@ final class LoadEstimatorTest {
         assertThat(estimator.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
     }
 
-    /** Runs 20 s of rounds of 50 ms, with one envelope per unit. */
+    @Test
+    void suddenOverloadTurnsOnDelaysWithinOneSecond() {
+        runRounds(_ -> 40_000 / 16, 300);
+
+        assertThat(runRounds(20, _ -> 264_000 / 16, 300).mergeDelayMillis())
+                .isEqualTo(HighLoadTuning.DEFAULTS.mergeDelayMillis());
+    }
+
     private ClusterLoad runRounds(IntUnaryOperator ratesByCreator, int instructionBytes) {
+        return runRounds(400, ratesByCreator, instructionBytes);
+    }
+
+    /** Runs rounds of 50 ms, with one envelope per unit. */
+    private ClusterLoad runRounds(int roundCount, IntUnaryOperator ratesByCreator, int instructionBytes) {
         ClusterLoad load = null;
-        for (int round = 1; round <= 400; round++) {
+        for (int round = 1; round <= roundCount; round++) {
             for (int creator = 0; creator < GENESIS.getValidatorCount(); creator++) {
                 int instructionCount = ratesByCreator.applyAsInt(creator) / 20;
                 estimator.recordUnit(creator, 1, instructionCount, instructionCount * instructionBytes);
             }
-            load = estimator.updateEstimate(50L * round);
+            nowMillis += 50;
+            load = estimator.updateEstimate(nowMillis);
         }
         return load;
     }

@@ -313,7 +313,7 @@ public final class ConsensusCore implements EpochCore {
     @Override
     public void stop() {
         context.outbox().flushMessages();
-        ownEnvelopes.requeueBelow(Long.MAX_VALUE);
+        ownEnvelopes.endEpoch();
     }
 
     @Override

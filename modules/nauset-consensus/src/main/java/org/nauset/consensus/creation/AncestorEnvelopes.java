@@ -53,7 +53,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
 
         @Override
         public boolean isPending() {
-            return graph.getCertifiedHeight() < round + ORDERING_DISTANCE;
+            return !hasEpochEnded && graph.getCertifiedHeight() < round + ORDERING_DISTANCE;
         }
 
         void addEnvelope(Envelope envelope) {
@@ -88,6 +88,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     private final long[] indexedRounds;
 
     private final Deque<Generation> generations = new ArrayDeque<>();
+    private boolean hasEpochEnded;
 
     /** @param isFaulty true for a creator that is proven faulty, whose copies are ignored */
     public AncestorEnvelopes(int validatorCount, UnitGraph graph, ClientRegistry registry, IntPredicate isFaulty) {
@@ -126,6 +127,11 @@ public final class AncestorEnvelopes implements UnitAncestry {
             }
         }
         return true;
+    }
+
+    /** No copy is pending any longer. */
+    void endEpoch() {
+        hasEpochEnded = true;
     }
 
     @Override

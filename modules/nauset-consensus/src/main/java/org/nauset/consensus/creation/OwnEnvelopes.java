@@ -74,4 +74,10 @@ public final class OwnEnvelopes {
             queue.requeueEnvelopes(contentByUnit.pollFirstEntry().getValue().envelopes());
         }
     }
+
+    /** No further unit of this DAG will be ordered. */
+    public void endEpoch() {
+        requeueBelow(Long.MAX_VALUE);
+        ancestors.endEpoch();
+    }
 }

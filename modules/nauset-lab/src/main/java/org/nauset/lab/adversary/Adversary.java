@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
@@ -14,6 +15,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.SignedHeader;
 
 /**
@@ -34,7 +36,9 @@ public final class Adversary {
     private List<ScheduledBehavior> behaviors = List.of();
 
     /**
-     * @param colluderKeys the validator key of every liar, by index
+     * The arguments name validators by member index. The adversary lies in the epoch of cluster.
+     *
+     * @param colluderKeys the validator key of every liar
      * @param faults any faults; only the lying ones that name ownIndex apply
      * @param faultTimeSeconds the current time on the faults' scale; thread-safe
      */
@@ -47,8 +51,12 @@ public final class Adversary {
             DoubleSupplier faultTimeSeconds,
             long seed) {
         this.cluster = cluster;
-        this.ownIndex = ownIndex;
-        this.colluderKeys = colluderKeys;
+        Committee committee = cluster.getCommittee();
+        this.ownIndex = committee.findCommitteeIndex(ownIndex);
+        this.colluderKeys = new TreeMap<>();
+        colluderKeys.forEach(
+                (memberIndex, key) -> this.colluderKeys.put(committee.findCommitteeIndex(memberIndex), key));
+        this.colluderKeys.remove(-1);
         this.member = member;
         this.faults = faults.stream()
                 .filter(fault -> fault.action().isLying() && fault.validators().contains(ownIndex))
@@ -171,12 +179,19 @@ public final class Adversary {
                 fault.conflictingUnitCount());
     }
 
+    private List<Integer> listCommitteeIndexes(Fault fault) {
+        return fault.validators().stream()
+                .map(cluster.getCommittee()::findCommitteeIndex)
+                .filter(index -> index >= 0)
+                .toList();
+    }
+
     private ByzantineBehavior createBehavior(Fault fault, AdversaryContext context) {
         return switch (fault.action()) {
             case FORK -> new ForkBehavior(context, fault.conflictingUnitCount());
-            case FORK_BOMB -> new ForkBombBehavior(context, fault.validators(), fault.conflictingUnitCount());
+            case FORK_BOMB -> new ForkBombBehavior(context, listCommitteeIndexes(fault), fault.conflictingUnitCount());
             case WITHHOLD -> new WithholdBehavior(context);
-            case SPLIT_VOTES -> new SplitVotesBehavior(context, fault.validators());
+            case SPLIT_VOTES -> new SplitVotesBehavior(context, listCommitteeIndexes(fault));
             case CENSOR -> new CensorBehavior();
             case FORGE -> new ForgeBehavior(context);
             case FALSE_RESPONSE -> new FalseResponseBehavior(context);

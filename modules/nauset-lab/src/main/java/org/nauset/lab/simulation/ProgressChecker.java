@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.check.ArchiveChecker;
@@ -20,6 +19,7 @@ import org.nauset.lab.simulation.cluster.ValidatorDisk;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.workload.Workload;
+import org.nauset.protocol.genesis.Committee;
 
 /** Checks that a cluster recovers completely once its faults have ended. */
 final class ProgressChecker {
@@ -54,10 +54,12 @@ final class ProgressChecker {
     ProgressChecker(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
         this.workload = workload;
-        validators = cluster.listValidators(SimulatedValidator::isExpectedToProgress);
+        Committee committee = cluster.getLedger().getChanges().getCommittee();
+        validators = cluster.listValidators(
+                validator -> validator.isExpectedToProgress() && committee.findRecipient(validator.getIndex()) != null);
         targetHeight = cluster.getLedger().getReportedHeight() + NEW_BLOCK_COUNT;
-        startRounds = IntStream.range(0, cluster.getValidators().size())
-                .mapToLong(cluster.getSigning()::getHighestSentRound)
+        startRounds = cluster.getValidators().stream()
+                .mapToLong(SimulatedValidator::getHighestSentRound)
                 .toArray();
         validators.stream()
                 .map(SimulatedValidator::findProcess)
@@ -139,6 +141,10 @@ final class ProgressChecker {
     }
 
     private @Nullable InvariantViolation findUnmetCondition() {
+        InvariantViolation unmet = ChangeProgress.findUnmetCondition(cluster, targetHeight);
+        if (unmet != null) {
+            return unmet;
+        }
         Set<Integer> mutedValidators = new TreeSet<>(cluster.getLedger().getOrderedForkers());
         validators.stream()
                 .map(ProgressChecker::findStatus)
@@ -167,9 +173,7 @@ final class ProgressChecker {
         if (status.certifiedHeight() < targetHeight) {
             return "progress_height";
         }
-        if (validator.hasStaleDisk()
-                || cluster.getSigning().getHighestSentRound(validator.getIndex())
-                        <= startRounds[validator.getIndex()]) {
+        if (validator.hasStaleDisk() || validator.getHighestSentRound() <= startRounds[validator.getIndex()]) {
             return "progress_signing";
         }
         if (status.missingBlockHeight() != 0) {

@@ -13,6 +13,8 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 record RunConfiguration(
         SignatureSuite suite,
         int validatorCount,
+        int changeCount,
+        int spareCount,
         int gatewayCount,
         ProtocolParameters parameters,
         long roundIntervalMillis,
@@ -27,6 +29,9 @@ record RunConfiguration(
     /** A run with the production cryptography costs as much as dozens of others. */
     private static final int NATIVE_SEED_INTERVAL = 256;
 
+    /** Holds a control record, also after the spare validators have joined. */
+    private static final int RECORD_BYTES_PER_VALIDATOR = 640;
+
     /** @param requestedValidatorCount 0 to draw it */
     static RunConfiguration drawConfiguration(long seed, int requestedValidatorCount, SeededRandom random) {
         boolean isNative = requestedValidatorCount == 0 && seed % NATIVE_SEED_INTERVAL == 0;
@@ -35,10 +40,13 @@ record RunConfiguration(
         int validatorCount = requestedValidatorCount > 0 ? requestedValidatorCount : isNative ? 4 : drawnCount;
         long roundIntervalMillis = random.drawOneOf(10, 25, 50, 50);
         long roundCount = random.drawLogUniform(40, isNative ? 80 : validatorCount <= 7 ? 400 : 160);
-        ProtocolParameters parameters = drawParameters(validatorCount, random);
+        int changeCount = random.drawBoolean(0.4) ? random.drawOneOf(1, 1, 2, 3) : 0;
+        ProtocolParameters parameters = drawParameters(validatorCount, changeCount > 0, random);
         return new RunConfiguration(
                 isNative ? SignatureSuite.NATIVE : SignatureSuite.FAST,
                 validatorCount,
+                changeCount,
+                changeCount > 0 ? random.drawOneOf(0, 1, 3) : 0,
                 random.nextInt(1, 6),
                 parameters,
                 roundIntervalMillis,
@@ -48,14 +56,16 @@ record RunConfiguration(
                 4L * parameters.maxUnitBytes() + random.drawOneOf(8 << 10, 128 << 10, 16 << 20),
                 random.drawElement(List.of(0.0, 0.0, 0.0, 0.7, 1.0)),
                 random.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
-                random.drawElement(List.of(0.0, 0.0, 0.0, 0.5)),
+                // Release 0.1.0 stops at the first control record.
+                changeCount > 0 ? 0 : random.drawElement(List.of(0.0, 0.0, 0.0, 0.5)),
                 random.drawBoolean(0.3));
     }
 
-    private static ProtocolParameters drawParameters(int validatorCount, SeededRandom random) {
+    private static ProtocolParameters drawParameters(int validatorCount, boolean hasChanges, SeededRandom random) {
         // Two of the largest units exceed a synchronization reply, so their block is downloaded in parts.
         boolean hasLargeUnits = validatorCount == 4 && random.drawBoolean(0.02);
         int maxUnitBytes = hasLargeUnits ? PeerMessage.SYNC_REPLY_BYTES : random.drawOneOf(1024, 4096, 4096, 64 << 10);
+        maxUnitBytes = Math.max(maxUnitBytes, hasChanges ? validatorCount * RECORD_BYTES_PER_VALIDATOR : 0);
         int maxEnvelopeBytes = Math.min(ProtocolParameters.ENVELOPE_BYTES_LIMIT, maxUnitBytes - Integer.BYTES);
         return new ProtocolParameters(
                 hasLargeUnits || random.drawBoolean(0.3)

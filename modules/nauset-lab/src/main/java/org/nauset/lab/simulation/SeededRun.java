@@ -15,6 +15,7 @@ import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.lab.simulation.fault.ChangeSchedule;
 import org.nauset.lab.simulation.fault.FaultSchedule;
 import org.nauset.lab.simulation.network.DelayModel;
 import org.nauset.lab.simulation.workload.Workload;
@@ -64,6 +65,7 @@ final class SeededRun {
             FaultSchedule.scheduleFaults(cluster, configuration.faultPeriodMicros());
         }
         cluster.startValidators();
+        ChangeSchedule.scheduleChanges(cluster, configuration.faultPeriodMicros(), configuration.changeCount());
         Workload workload = cluster.createWorkload();
         workload.startArrivals(configuration.envelopesPerSecond());
         context.scheduler()
@@ -74,6 +76,7 @@ final class SeededRun {
         // In half of the runs the cluster recovers under load.
         context.scheduler().runFor(context.random().drawOneOf(0, 500_000));
         workload.stopArrivals();
+        ChangeProgress.waitForEpoch(cluster, configuration.changeCount());
         new ProgressChecker(cluster, workload).waitUntilRecovered();
         cluster.stopValidators();
     }
@@ -91,7 +94,8 @@ final class SeededRun {
         return new SimulatedCluster(
                 context,
                 keys,
-                DelayModel.drawModel(validatorCount, random),
+                configuration.spareCount(),
+                DelayModel.drawModel(validatorCount + configuration.spareCount(), random),
                 configuration.laneCapacityBytes(),
                 index -> ValidatorOptions.drawOptions(
                         index,

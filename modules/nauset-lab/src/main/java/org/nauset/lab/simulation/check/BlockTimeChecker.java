@@ -8,6 +8,7 @@ import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
@@ -16,7 +17,7 @@ import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
-/** Checks both bounds on block time in docs/protocol.md, each as long as its assumption has held. */
+/** Checks both bounds on block time in docs/protocol.md in one epoch, each as long as its assumption has held. */
 public final class BlockTimeChecker {
     private static final long TOLERANCE_MILLIS = 1000;
     private static final int MAX_HOLDING_UNIT_COUNT = 4;
@@ -25,6 +26,7 @@ public final class BlockTimeChecker {
 
     private final SimulationContext context;
     private final Genesis genesis;
+    private final Committee committee;
     private final int majority;
     private final NavigableMap<Long, long[]> timestampsByRound = new TreeMap<>();
     private final NavigableMap<UnitReference, Long> earliestBlockMillis = new TreeMap<>();
@@ -38,10 +40,12 @@ public final class BlockTimeChecker {
 
     private boolean hasLostCorrectMajority;
 
-    public BlockTimeChecker(SimulationContext context, Genesis genesis) {
+    public BlockTimeChecker(SimulationContext context, Genesis genesis, Epoch epoch) {
         this.context = context;
         this.genesis = genesis;
-        int validatorCount = genesis.getValidatorCount();
+        committee = epoch.committee();
+        hasLostCorrectMajority = epoch.startTimestampMillis() > getTrueMillis();
+        int validatorCount = committee.getValidatorCount();
         majority = validatorCount / 2 + 1;
         newestRounds = new long[validatorCount];
         aheadRounds = new long[validatorCount];
@@ -66,11 +70,11 @@ public final class BlockTimeChecker {
         hasLostCorrectMajority |= header.timestampMillis() > getTrueMillis() + TOLERANCE_MILLIS
                 && !hasMajority(header, parent -> parentMillis[parent] > 0 && aheadRounds[parent] < header.round() - 1);
         int envelopeCount = UnitPayload.parseEnvelopes(
-                        unit.payload(), genesis.parameters(), Committee.NEWEST_PROTOCOL_VERSION)
+                        unit.payload(), committee.parameters(), committee.protocolVersion())
                 .size();
         // A full unit may have omitted its clock frame.
         boolean isClockKnown =
-                UnitPayload.hasSpaceForClock(envelopeCount, unit.payload().getLength(), genesis.parameters());
+                UnitPayload.hasSpaceForClock(envelopeCount, unit.payload().getLength(), committee.parameters());
         boolean isFresh =
                 isClockKnown && hasMajority(header, parent -> parentMillis[parent] >= clockMillis - TOLERANCE_MILLIS);
         staleUnitCounts[creator] = isFresh && freshCreators.get(creator) ? 0 : staleUnitCounts[creator] + 1;
@@ -81,7 +85,7 @@ public final class BlockTimeChecker {
     }
 
     public void checkBlock(CertifiedBlock block) {
-        long floor = block.getHeight() - genesis.parameters().gcDepth();
+        long floor = block.getHeight() - committee.parameters().gcDepth();
         timestampsByRound.headMap(floor).clear();
         earliestBlockMillis
                 .headMap(new UnitReference(0, floor + MIN_ANCESTOR_ROUNDS, Digest.ZERO))

@@ -19,7 +19,7 @@ public final class ClientModel {
     private record SignedEntry(EntryKind kind, Bytes payload) {}
 
     private final int memberIndex;
-    private final int sequenceWindow;
+    private final ChangeChecker changes;
     /** By open sequence number. A value is true if every envelope that contains the entry is flagged ordered. */
     private final Map<Long, Map<SignedEntry, Boolean>> signedEntries = new HashMap<>();
 
@@ -30,9 +30,9 @@ public final class ClientModel {
     private boolean isRevoked;
     private @Nullable Consumer<Receipt> receiptListener;
 
-    ClientModel(int memberIndex, int sequenceWindow, boolean isEnrolled) {
+    ClientModel(int memberIndex, ChangeChecker changes, boolean isEnrolled) {
         this.memberIndex = memberIndex;
-        this.sequenceWindow = sequenceWindow;
+        this.changes = changes;
         this.isEnrolled = isEnrolled;
     }
 
@@ -61,6 +61,7 @@ public final class ClientModel {
     public boolean isSettled(Envelope envelope) {
         int firstSequence = Math.toIntExact(envelope.getFirstSequence());
         return isRevoked
+                || changes.isRemoved(memberIndex)
                 || switch (envelope.getKind()) {
                     case ENROLMENT -> isEnrolled;
                     case REVOCATION -> false;
@@ -70,11 +71,22 @@ public final class ClientModel {
                 };
     }
 
+    /** True if the client's member was removed before its enrolment, so that it never gets a receipt. */
+    public boolean isNeverEnrolled() {
+        return changes.isRemoved(memberIndex) && !isEnrolled && !isRevoked;
+    }
+
+    boolean needsRevocation() {
+        return changes.isRemoved(memberIndex) && isEnrolled && !isRevoked;
+    }
+
     void applyEntry(CertifiedBlock block, Entry entry) {
         Map<SignedEntry, Boolean> variants = signedEntries.remove(computeKey(entry.kind(), entry.sequence()));
         Boolean isOrdered = variants == null ? null : variants.get(new SignedEntry(entry.kind(), entry.payload()));
         checkEntry(entry, entry.sequence() <= Integer.MAX_VALUE, "no_forgery");
         checkEntry(entry, !isRevoked, "permanent_revocation");
+        boolean isRemoved = changes.isRemoved(memberIndex);
+        checkEntry(entry, !isRemoved || (isEnrolled && entry.kind() == EntryKind.REVOCATION), "removed_member");
         switch (entry.kind()) {
             case ENROLMENT -> {
                 checkEntry(entry, !isEnrolled, "unique_identity");
@@ -85,14 +97,18 @@ public final class ClientModel {
                 int sequence = Math.toIntExact(entry.sequence());
                 checkEntry(entry, isEnrolled, "enrolled_gateway");
                 checkEntry(entry, !finalSequences.get(sequence), "unique_identity");
-                checkEntry(entry, sequence - lowestOpenSequence < sequenceWindow, "sequence_window");
+                checkEntry(
+                        entry,
+                        sequence - lowestOpenSequence
+                                < changes.getCommittee().parameters().sequenceWindow(),
+                        "sequence_window");
                 checkEntry(
                         entry, !Boolean.TRUE.equals(isOrdered) || sequence == lowestOpenSequence, "ordered_envelope");
                 finalSequences.set(sequence);
                 lowestOpenSequence = finalSequences.nextClearBit(lowestOpenSequence);
             }
         }
-        checkEntry(entry, isOrdered != null && entry.memberIndex() == memberIndex, "no_forgery");
+        checkEntry(entry, (isOrdered != null || isRemoved) && entry.memberIndex() == memberIndex, "no_forgery");
         checkEntry(entry, entry.ordinal() == nextOrdinal, "gap_free_ordinals");
         nextOrdinal++;
         if (receiptListener != null) {

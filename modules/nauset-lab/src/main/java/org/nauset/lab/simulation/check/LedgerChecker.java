@@ -15,6 +15,7 @@ import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
@@ -28,6 +29,7 @@ public final class LedgerChecker {
 
     private final SimulationContext context;
     private final ClusterContext clusterContext;
+    private final ChangeChecker changes;
     private final Map<Digest, ClientModel> clients = new HashMap<>();
     /** By height, the first header digest that was certified or signed by an honest validator. */
     private final NavigableMap<Long, Digest> headerDigests = new TreeMap<>();
@@ -44,7 +46,12 @@ public final class LedgerChecker {
     public LedgerChecker(SimulationContext context, ClusterContext clusterContext) {
         this.context = context;
         this.clusterContext = clusterContext;
+        changes = new ChangeChecker(context, clusterContext);
         clusterContext.getClusterGenesis().initialClients().forEach(identity -> addClient(identity, true));
+    }
+
+    public ChangeChecker getChanges() {
+        return changes;
     }
 
     /** Returns the model of identity, which starts as not enrolled unless the genesis lists it. */
@@ -57,9 +64,14 @@ public final class LedgerChecker {
         return Objects.requireNonNull(clients.get(envelope.getClientId())).isSettled(envelope);
     }
 
-    /** The creators with two ordered units in one round. Every validator that built their blocks has seen the fork. */
+    /** The creators of the newest epoch with two ordered units in one round. Every validator that built their blocks has seen the fork. */
     public Set<Integer> getOrderedForkers() {
         return orderedForkers;
+    }
+
+    /** True if a removed member has a client that is enrolled and not revoked. */
+    public boolean hasPendingRevocation() {
+        return clients.values().stream().anyMatch(ClientModel::needsRevocation);
     }
 
     /** The highest height that any validator has reported as certified. */
@@ -116,9 +128,9 @@ public final class LedgerChecker {
     }
 
     private ClientModel addClient(ClientIdentity identity, boolean isEnrolled) {
-        int sequenceWindow = clusterContext.getParameters().sequenceWindow();
+
         return clients.computeIfAbsent(
-                identity.computeId(), unusedId -> new ClientModel(identity.memberIndex(), sequenceWindow, isEnrolled));
+                identity.computeId(), unusedId -> new ClientModel(identity.memberIndex(), changes, isEnrolled));
     }
 
     private void applyBlock(CertifiedBlock block) {
@@ -139,6 +151,10 @@ public final class LedgerChecker {
             client.applyEntry(block, entry);
         }
         lastHeader = header;
+        if (changes.applyBlock(block)) {
+            orderedUnits.clear();
+            orderedForkers.clear();
+        }
         context.scheduler().updateFingerprint(header.computeDigest().word0());
         context.coverage().incrementCount("blocks");
         context.coverage().addCount("entries", header.entryCount());
@@ -146,13 +162,17 @@ public final class LedgerChecker {
     }
 
     private void checkChain(BlockHeader header) {
+        Epoch epoch = changes.getEpochs().getNewest();
         boolean isSuccessor = lastHeader == null
                 ? header.previousDigest()
                                 .equals(clusterContext.getSigningContext().clusterId())
                         && header.firstPosition() == 0
                 : header.previousDigest().equals(lastHeader.computeDigest())
                         && header.firstPosition() == lastHeader.getEndPosition()
-                        && header.timestampMillis() >= lastHeader.timestampMillis();
+                        && header.timestampMillis()
+                                >= (lastHeader.height() == epoch.startHeight()
+                                        ? epoch.startTimestampMillis()
+                                        : lastHeader.timestampMillis());
         if (!isSuccessor) {
             throw new InvariantViolation("header_chain", header + " does not follow " + lastHeader);
         }
@@ -163,8 +183,9 @@ public final class LedgerChecker {
     }
 
     private void checkBatch(CertifiedBlock block) {
-        long lowestRound =
-                Math.max(1, block.getHeight() - clusterContext.getParameters().gcDepth());
+        long lowestRound = Math.max(
+                changes.getEpochs().getNewest().startHeight() + 1,
+                block.getHeight() - clusterContext.getParameters().gcDepth());
         orderedUnits.headSet(new UnitReference(0, lowestRound, Digest.ZERO)).clear();
         for (BatchUnit unit : block.batch()) {
             UnitReference reference = unit.reference();

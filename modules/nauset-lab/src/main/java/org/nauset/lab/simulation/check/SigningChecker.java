@@ -12,7 +12,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
 
-/** Checks the units that honest validators send, across all of their processes. */
+/** Checks the units that honest validators send in one epoch, across all of their processes. */
 public final class SigningChecker {
     private final List<NavigableMap<Long, Digest>> digestsByCreator = new ArrayList<>();
     /** linkedRounds[v][c] is the highest round of c's units that v has linked since it last lost its disk. */

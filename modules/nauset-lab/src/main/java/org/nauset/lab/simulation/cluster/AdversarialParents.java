@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.simulation.engine.SeededRandom;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.SignedHeader;
 
 /**
@@ -26,6 +27,11 @@ public final class AdversarialParents implements ParentOverride {
         this.quorumSize = quorumSize;
         this.clusterSeed = clusterSeed;
         this.random = random;
+    }
+
+    /** The same scheduler in another epoch. */
+    AdversarialParents withCommittee(Committee committee, int committeeIndex) {
+        return new AdversarialParents(committeeIndex, committee.getQuorumSize(), clusterSeed, random);
     }
 
     @Override

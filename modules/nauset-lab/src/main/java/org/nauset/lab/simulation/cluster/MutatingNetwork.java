@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
-import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.crypto.SigningKey;
@@ -34,7 +34,8 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
     private static final long[] EXTREME_VALUES = {0, 1, Integer.MAX_VALUE, ByteReader.MAX_COUNTER, Long.MAX_VALUE, -1};
 
     private final SimulationContext context;
-    private final ClusterKeys keys;
+    private final ClusterContext cluster;
+    private final SigningKey key;
     private final int ownIndex;
     private final double mutationProbability;
     private final List<PeerMessage> recordedMessages = new ArrayList<>();
@@ -44,12 +45,14 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
     MutatingNetwork(
             PeerNetwork network,
             SimulationContext context,
-            ClusterKeys keys,
+            ClusterContext cluster,
+            SigningKey key,
             int ownIndex,
             double mutationProbability) {
         super(network);
         this.context = context;
-        this.keys = keys;
+        this.cluster = cluster;
+        this.key = key;
         this.ownIndex = ownIndex;
         this.mutationProbability = mutationProbability;
     }
@@ -85,7 +88,7 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
 
     @Override
     public void broadcast(PeerMessage message) {
-        IntStream.range(0, keys.getGenesis().getValidatorCount())
+        IntStream.range(0, cluster.getCommittee().getValidatorCount())
                 .filter(peer -> peer != ownIndex)
                 .forEach(peer -> send(peer, message));
     }
@@ -100,8 +103,8 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
         UnitHeader header = unit.getHeader();
         List<UnitReference> weakParents = header.weakParents();
         if (unit.equals(original) && header.round() > 2) {
-            long lowestRound =
-                    Math.max(1, header.round() - keys.getGenesis().parameters().gcDepth());
+            long lowestRound = Math.max(
+                    1, header.round() - cluster.getCommittee().parameters().gcDepth());
             weakParents = List.of(new UnitReference(
                     header.strongParentCreators().nextClearBit(0),
                     random.nextBoolean() ? lowestRound : random.nextLong(lowestRound, header.round() - 1),
@@ -116,13 +119,11 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
                 weakParents,
                 UnitPayload.computeDigest(unit.payload()),
                 header.beaconShare());
-        SigningKey key = keys.validatorKeys().get(ownIndex).validatorKey();
+
         context.coverage().incrementCount("mutated_units");
         return new UnitMessage(
                 List.of(),
-                new Unit(
-                        SignedHeader.sign(keys.clusterContext().getSigningContext(), key, mutatedHeader),
-                        unit.payload()));
+                new Unit(SignedHeader.sign(cluster.getEpochSigningContext(), key, mutatedHeader), unit.payload()));
     }
 
     /** Returns message itself if the mutation does not decode. */

@@ -17,9 +17,11 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.lab.simulation.check.EpochCheckers;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
@@ -38,7 +40,12 @@ final class ProcessMonitor {
     private final SimulationContext context;
     private final SimulatedValidator validator;
     private final int index;
-    private final long maxRetainedUnitCount;
+    private EpochCheckers checkers;
+
+    /** -1 outside the committee. */
+    private int committeeIndex;
+
+    private long maxRetainedUnitCount;
     private @Nullable CoreStatus status;
     private long replayedOwnRound;
     private long reportedHeight;
@@ -48,7 +55,15 @@ final class ProcessMonitor {
         this.context = cluster.context;
         this.validator = validator;
         index = validator.getIndex();
-        long validatorCount = cluster.getGenesis().getValidatorCount();
+        checkers = cluster.getCheckers(cluster.keys.clusterContext().getEpoch());
+    }
+
+    void enterEpoch(Epoch epoch) {
+        context.traceEvent(() -> "v" + index + " enters epoch=" + epoch.getNumber());
+        checkers = cluster.getCheckers(epoch);
+        committeeIndex = epoch.committee().findCommitteeIndex(index);
+        replayedOwnRound = 0;
+        long validatorCount = epoch.committee().getValidatorCount();
         long liarCount = cluster.listValidators(peer -> !peer.isHonest()).size();
         // Alerts bound the variants of a forker's unit to one per validator.
         maxRetainedUnitCount = (2L * cluster.getGenesis().parameters().gcDepth() + MAX_UNDECIDED_ROUNDS)
@@ -96,8 +111,12 @@ final class ProcessMonitor {
 
                     @Override
                     public void mutePeer(int peerIndex, ForkProofMessage proof) {
+                        int memberIndex =
+                                checkers.committee().members().get(peerIndex).memberIndex();
                         checkCondition(
-                                !cluster.isHonest(peerIndex), "no_honest_muting", () -> "muted validator=" + peerIndex);
+                                !cluster.isHonest(memberIndex),
+                                "no_honest_muting",
+                                () -> "muted validator=" + memberIndex);
                         context.recordEvent("mutings", index);
                         super.mutePeer(peerIndex, proof);
                     }
@@ -113,7 +132,10 @@ final class ProcessMonitor {
         }
         reportedHeight = height;
         cluster.ledger.checkReportedBlock(index, block);
-        cluster.blockTime.checkBlock(block);
+        if (!block.records().isEmpty()) {
+            cluster.reportChangeStep();
+        }
+        checkers.blockTime().checkBlock(block);
         if (validator.isHonest()) {
             checkSkippedBlocks(height - 1);
             cluster.ledger.recordHonestBlock(height);
@@ -131,7 +153,7 @@ final class ProcessMonitor {
                 .scheduleAfter(
                         0,
                         () -> checkCondition(
-                                outcome != EnvelopeOutcome.BAD_SIGNATURE
+                                (outcome != EnvelopeOutcome.BAD_SIGNATURE || mayHaveObsoleteKey(envelope))
                                         && (outcome != EnvelopeOutcome.FINAL || cluster.ledger.isSettled(envelope)),
                                 "true_outcome",
                                 () -> "reported outcome=" + outcome + " for firstSequence="
@@ -139,7 +161,7 @@ final class ProcessMonitor {
     }
 
     void recordStart(CoreStatus startStatus) {
-        replayedOwnRound = startStatus.newestRounds().get(index);
+        replayedOwnRound = committeeIndex < 0 ? 0 : startStatus.newestRounds().get(committeeIndex);
         reportedHeight = startStatus.certifiedHeight();
         validator.getDisk().recordStart(reportedHeight);
         checkCondition(
@@ -163,10 +185,12 @@ final class ProcessMonitor {
         }
         if (validator.isHonest()) {
             checkSkippedBlocks(newStatus.certifiedHeight());
+        }
+        if (validator.isHonest() && committeeIndex >= 0) {
             // An own unit is broadcast in the step in which it becomes durable.
-            long durableRound = Math.max(replayedOwnRound, cluster.signing.getHighestSentRound(index));
+            long durableRound = Math.max(replayedOwnRound, checkers.signing().getHighestSentRound(committeeIndex));
             checkCondition(
-                    newStatus.newestRounds().get(index) <= durableRound,
+                    newStatus.newestRounds().get(committeeIndex) <= durableRound,
                     "durable_admission",
                     () -> "admitted an own unit above durableRound=" + durableRound);
             checkCondition(
@@ -186,6 +210,13 @@ final class ProcessMonitor {
         }
     }
 
+    private boolean mayHaveObsoleteKey(Envelope envelope) {
+        return envelope.getKind().isRegistration()
+                && cluster.ledger
+                        .getChanges()
+                        .hasLostMemberKey(envelope.decodeIdentity().memberIndex());
+    }
+
     /** By induction, some honest validator has stored each block up to the honest height. */
     private void checkSkippedBlocks(long passedHeight) {
         checkCondition(
@@ -199,8 +230,8 @@ final class ProcessMonitor {
         switch (message) {
             case UnitMessage unitMessage -> {
                 checkSentHeader(unitMessage.unit().signedHeader());
-                if (unitMessage.unit().getHeader().creator() == index) {
-                    cluster.blockTime.recordUnit(unitMessage.unit());
+                if (unitMessage.unit().getHeader().creator() == committeeIndex) {
+                    checkers.blockTime().recordUnit(unitMessage.unit());
                 }
             }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
@@ -215,7 +246,11 @@ final class ProcessMonitor {
     }
 
     private void checkSentHeader(@Nullable SignedHeader header) {
-        if (header != null && header.getReference().creator() == index && cluster.signing.checkSentUnit(header)) {
+        if (header != null
+                && header.getReference().creator() == committeeIndex
+                && checkers.signing().checkSentUnit(header)) {
+            validator.highestSentRound =
+                    Math.max(validator.highestSentRound, header.getReference().round());
             context.traceEvent(() -> "v" + index + " sends " + header.getReference());
             if (header.getReference().round() > replayedOwnRound) {
                 validator.handleNewUnit();

@@ -27,7 +27,7 @@ public record ProcessTiming(
                 syncMicros);
     }
 
-    static ProcessTiming drawTiming(SeededRandom random) {
+    public static ProcessTiming drawTiming(SeededRandom random) {
         return new ProcessTiming(
                 random.drawLogUniform(100, 8_000),
                 random.drawLogUniform(100, 30_000),

@@ -5,6 +5,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.lab.simulation.workload.ClientApi;
 import org.nauset.protocol.encoding.Digest;
@@ -15,7 +16,11 @@ import org.nauset.protocol.grpc.ErrorCode;
 record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
     @Override
     public @Nullable Object findProcessToken() {
-        return validator.findProcess();
+        SimulatedProcess process = validator.findProcess();
+        boolean isRetired = process != null
+                && process.findStatus() != null
+                && process.getEpochStatus().role() == EpochStatus.Role.RETIRED;
+        return isRetired ? null : process;
     }
 
     @Override

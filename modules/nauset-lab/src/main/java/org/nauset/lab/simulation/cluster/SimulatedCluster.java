@@ -1,16 +1,20 @@
 package org.nauset.lab.simulation.cluster;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.adversary.Adversary;
 import org.nauset.lab.adversary.MemberAccess;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.simulation.check.BlockTimeChecker;
+import org.nauset.lab.simulation.check.EpochCheckers;
 import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.check.SigningChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
@@ -20,7 +24,9 @@ import org.nauset.lab.simulation.network.DelayModel;
 import org.nauset.lab.simulation.network.SimulatedNetwork;
 import org.nauset.lab.simulation.workload.ClientApi;
 import org.nauset.lab.simulation.workload.Workload;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 
 /** The validators of one run, their network and the checkers that observe them. */
@@ -29,12 +35,14 @@ public final class SimulatedCluster {
     final ClusterKeys keys;
     final SimulatedNetwork network;
     final LedgerChecker ledger;
-    final SigningChecker signing;
-    final BlockTimeChecker blockTime;
+
+    private final SimulatedConsortium consortium;
+    private final Map<Integer, EpochCheckers> checkersByEpoch = new TreeMap<>();
     private final List<SimulatedValidator> validators = new ArrayList<>();
     private final Map<Integer, SigningKey> colluderKeys = new TreeMap<>();
     private List<Fault> lies = List.of();
     private double mutationProbability;
+    private Runnable changeStepListener = () -> {};
 
     public SimulatedCluster(
             SimulationContext context,
@@ -42,13 +50,24 @@ public final class SimulatedCluster {
             DelayModel delayModel,
             long laneCapacityBytes,
             IntFunction<ValidatorOptions> options) {
+        this(context, keys, 0, delayModel, laneCapacityBytes, options);
+    }
+
+    /** @param spareCount further machines, with the next member indexes, whose validators wait for a change that adds them */
+    public SimulatedCluster(
+            SimulationContext context,
+            ClusterKeys keys,
+            int spareCount,
+            DelayModel delayModel,
+            long laneCapacityBytes,
+            IntFunction<ValidatorOptions> options) {
         this.context = context;
         this.keys = keys;
-        int validatorCount = keys.getGenesis().getValidatorCount();
-        network = new SimulatedNetwork(context, keys.clusterContext(), delayModel, laneCapacityBytes, this::isHonest);
+        int validatorCount = keys.getGenesis().getValidatorCount() + spareCount;
+        network = new SimulatedNetwork(
+                context, keys.clusterContext(), validatorCount, delayModel, laneCapacityBytes, this::isHonest);
         ledger = new LedgerChecker(context, keys.clusterContext());
-        signing = new SigningChecker(validatorCount);
-        blockTime = new BlockTimeChecker(context, keys.getGenesis());
+        consortium = new SimulatedConsortium(this);
         for (int index = 0; index < validatorCount; index++) {
             validators.add(new SimulatedValidator(this, index, options.apply(index)));
         }
@@ -92,8 +111,23 @@ public final class SimulatedCluster {
         return ledger;
     }
 
-    public SigningChecker getSigning() {
-        return signing;
+    public SimulatedConsortium getConsortium() {
+        return consortium;
+    }
+
+    public EpochCheckers getCheckers(Epoch epoch) {
+        return checkersByEpoch.computeIfAbsent(epoch.getNumber(), _ -> {
+            Committee committee = epoch.committee();
+            return new EpochCheckers(
+                    committee,
+                    new SigningChecker(committee.getValidatorCount()),
+                    new BlockTimeChecker(context, keys.getGenesis(), epoch));
+        });
+    }
+
+    /** The listener runs whenever a validator changes its key directory, or certifies a block with a control record. */
+    public void setChangeStepListener(Runnable listener) {
+        changeStepListener = listener;
     }
 
     public List<SimulatedValidator> getValidators() {
@@ -109,7 +143,16 @@ public final class SimulatedCluster {
                 context,
                 keys,
                 ledger,
+                consortium::findMemberKey,
                 validators.stream().<ClientApi>map(SimulatedClientApi::new).toList());
+    }
+
+    void reportChangeStep() {
+        changeStepListener.run();
+    }
+
+    Collection<EpochCheckers> listCheckers() {
+        return checkersByEpoch.values();
     }
 
     boolean isHonest(int validatorIndex) {
@@ -118,20 +161,25 @@ public final class SimulatedCluster {
 
     /** Returns null unless the validator is a liar that mutates messages. */
     @Nullable
-    MutatingNetwork createMutatingNetwork(int validatorIndex) {
+    MutatingNetwork createMutatingNetwork(int validatorIndex, ClusterContext epochContext, PeerNetwork port) {
         return isHonest(validatorIndex) || mutationProbability == 0
                 ? null
                 : new MutatingNetwork(
-                        network.createPort(validatorIndex), context, keys, validatorIndex, mutationProbability);
+                        port,
+                        context,
+                        epochContext,
+                        keys.validatorKeys().get(validatorIndex).validatorKey(),
+                        epochContext.getCommittee().findCommitteeIndex(validatorIndex),
+                        mutationProbability);
     }
 
     /** Returns null for an honest validator. */
     @Nullable
-    Adversary createAdversary(int validatorIndex) {
+    Adversary createAdversary(int validatorIndex, ClusterContext epochContext) {
         return isHonest(validatorIndex)
                 ? null
                 : new Adversary(
-                        keys.clusterContext(),
+                        epochContext,
                         validatorIndex,
                         colluderKeys,
                         new MemberAccess(

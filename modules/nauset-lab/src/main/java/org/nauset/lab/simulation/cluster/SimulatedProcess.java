@@ -8,19 +8,24 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
+import org.nauset.consensus.epoch.EpochRunner;
+import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.ledger.ClientRegistry;
-import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.Clock;
+import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.ParentOverride;
+import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.port.ValidatorStore;
@@ -31,15 +36,18 @@ import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.lab.simulation.host.Host;
 import org.nauset.lab.simulation.network.NetworkEndpoint;
+import org.nauset.protocol.control.ChangeStatus;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.submission.AdmissionResult;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.nauset.validator.submission.SubmissionStatistics;
 
-/** One process of a validator: the production core, store and submission queue on simulated ports. */
+/** One process of a validator: the production epoch runner, store and submission queue on simulated ports. */
 public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunner {
-    private record Components(ConsensusCore core, ValidatorStore store) {}
+    private record Components(EpochRunner runner, ValidatorStore store) {}
 
     private final SimulatedCluster cluster;
     private final SimulationContext context;
@@ -49,12 +57,13 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private final Host host;
     private final ProcessMonitor monitor;
     private final SubmissionQueue queue;
-    private final @Nullable Adversary adversary;
-    private final @Nullable MutatingNetwork mutatingNetwork;
+
     /** The origin of a monotonic clock is arbitrary, so each process draws one. */
     private final long monotonicOffsetMillis;
 
     private @Nullable Components components;
+    private @Nullable Adversary adversary;
+    private @Nullable EpochStatus epochStatus;
     private boolean isStepScheduled;
     private long timerMicros = Long.MAX_VALUE;
 
@@ -67,8 +76,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         loop = new ProcessLoop(context.scheduler(), validator::handleFailure);
         host = options.timing().hostFactory().apply(loop::scheduleAction, context.random());
         monitor = new ProcessMonitor(cluster, validator);
-        adversary = cluster.createAdversary(validator.getIndex());
-        mutatingNetwork = cluster.createMutatingNetwork(validator.getIndex());
+
         queue = new SubmissionQueue(
                 cluster.getGenesis(), validator.getIndex(), this, this::scheduleStep, unusedLatencyMillis -> {});
     }
@@ -76,6 +84,16 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     /** The status after the last step, or null before the first. */
     public @Nullable CoreStatus findStatus() {
         return monitor.findStatus();
+    }
+
+    /** Only after the first step. */
+    public EpochStatus getEpochStatus() {
+        return Objects.requireNonNull(epochStatus);
+    }
+
+    /** Only after the first step. */
+    public ChangeStatus getChangeStatus() {
+        return getComponents().runner().getChangeStatus();
     }
 
     public SubmissionStatistics getQueueStatistics() {
@@ -99,20 +117,12 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         host.receiveMessage(
                 peerIndex,
                 message.getMessage(),
-                () -> runInput(() -> {
-                    if (adversary != null) {
-                        adversary.observeMessage(peerIndex, message);
-                    }
-                    if (mutatingNetwork != null) {
-                        mutatingNetwork.recordMessage(message.getMessage());
-                    }
-                    getComponents().core().handleMessage(peerIndex, message);
-                }));
+                () -> runInput(() -> getComponents().runner().handleMessage(peerIndex, message)));
     }
 
     @Override
     public void handlePeerConnected(int peerIndex) {
-        runInput(() -> getComponents().core().handlePeerConnected(peerIndex));
+        runInput(() -> getComponents().runner().handlePeerConnected(peerIndex));
     }
 
     @Override
@@ -141,37 +151,32 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 .getDisk()
                 .openStore(
                         loop, callback -> consensusThread.execute(() -> runInput(callback)), validator::handleFailure);
-        CorePorts ports = new CorePorts(
+        SecretStore secretStore = new ObservedSecretStore(validator.getSecretStore(), cluster::reportChangeStep);
+        RunnerPorts ports = new RunnerPorts(
                 this,
                 this,
-                mutatingNetwork != null
-                        ? mutatingNetwork
-                        : monitor.observeNetwork(host.decorateNetwork(cluster.network.createPort(index))),
+                cluster.network.createMemberPort(index),
                 store,
-                adversary == null ? new CheckedEnvelopeQueue(queue, index) : queue,
+                secretStore,
+                validator.isHonest() ? new CheckedEnvelopeQueue(queue, index) : queue,
                 monitor::handleCertifiedBlock,
-                options.parentOverride());
+                this::handleEpochStart);
         CoreSettings settings = CoreSettings.createDefaults(
                         index, context.random().nextLong())
                 .withRoundIntervals(
                         options.settings().roundIntervalMillis(),
                         options.settings().idleRoundIntervalMillis())
                 .withTuning(options.settings().tuning());
-        ValidatorKeys keys = cluster.keys.validatorKeys().get(index);
-        if (adversary != null) {
-            keys = adversary.decorateKeys(keys);
-            ports = adversary.decoratePorts(ports);
-        }
-        ConsensusCore core = new ConsensusCore(
-                cluster.keys.clusterContext(),
-                settings,
-                keys,
-                ports,
-                new Ledger(cluster.keys.clusterContext()),
-                _ -> null);
-        components = new Components(core, store);
-        core.start();
-        monitor.recordStart(core.getStatus());
+        EpochRunner runner = new EpochRunner(
+                cluster.getGenesis(),
+                cluster.keys.clusterContext().getSchemes(),
+                _ -> settings,
+                validator.createSecrets(secretStore),
+                List.of(),
+                ports);
+        components = new Components(runner, store);
+        runner.start();
+        monitor.recordStart(runner.getStatus());
         if (!loop.hasEnded()) {
             cluster.network.attachEndpoint(index, this);
             scheduleStep();
@@ -189,14 +194,28 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     }
 
     ClientRegistry getRegistry() {
-        return getComponents().core().getClientRegistry();
+        return getComponents().runner().getClientRegistry();
+    }
+
+    void submitApprovals(ControlRecord record) {
+        if (findStatus() == null) {
+            return;
+        }
+        try {
+            getComponents().runner().addApprovals(record);
+        } catch (MalformedException refusal) {
+            // The validator is behind.
+            context.coverage().incrementCount("refused_approvals");
+        }
     }
 
     /** Applies the admission checks of the client API. */
     void submitEnvelopes(
             List<Envelope> envelopes, LongConsumer latencyRecorder, BiConsumer<Envelope, ErrorCode> rejectionHandler) {
         CoreStatus status = findStatus();
-        if (status == null || status.phase() != CoreStatus.Phase.ACTIVE) {
+        if (status == null
+                || status.phase() != CoreStatus.Phase.ACTIVE
+                || getEpochStatus().role() != EpochStatus.Role.VOTING) {
             envelopes.forEach(envelope -> rejectionHandler.accept(envelope, ErrorCode.UNAVAILABLE));
             return;
         }
@@ -226,6 +245,15 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         }
     }
 
+    private CoreDecorator handleEpochStart(ClusterContext epochContext, int committeeIndex) {
+        cluster.network.setEpochContext(validator.getIndex(), epochContext);
+        monitor.enterEpoch(epochContext.getEpoch());
+        queue.setCommittee(epochContext.getCommittee());
+
+        adversary = cluster.createAdversary(validator.getIndex(), epochContext);
+        return new EpochDecorator(epochContext, committeeIndex);
+    }
+
     private Components getComponents() {
         return Objects.requireNonNull(components);
     }
@@ -244,9 +272,13 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     private void runStep() {
         isStepScheduled = false;
-        ConsensusCore core = getComponents().core();
-        long deadlineMillis = Math.min(core.runStep(), adversary == null ? Long.MAX_VALUE : adversary.runStep());
-        monitor.checkStep(core.getStatus());
+        EpochRunner runner = getComponents().runner();
+        long deadlineMillis = Math.min(runner.runStep(), adversary == null ? Long.MAX_VALUE : adversary.runStep());
+        monitor.checkStep(runner.getStatus());
+        epochStatus = runner.getEpochStatus();
+        if (!epochStatus.isUnconfirmed()) {
+            validator.recordConfirmation();
+        }
 
         // A deadline that has passed still advances the time, so a core that spins cannot stop the simulation.
         long dueMicros = Math.max(
@@ -260,6 +292,50 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                     scheduleStep();
                 }
             });
+        }
+    }
+
+    private final class EpochDecorator implements CoreDecorator {
+        private final ClusterContext epochContext;
+        private final ParentOverride parentOverride;
+        private @Nullable MutatingNetwork mutatingNetwork;
+
+        EpochDecorator(ClusterContext epochContext, int committeeIndex) {
+            this.epochContext = epochContext;
+            parentOverride = options.parentOverride() instanceof AdversarialParents parents
+                    ? parents.withCommittee(epochContext.getCommittee(), committeeIndex)
+                    : options.parentOverride();
+        }
+
+        @Override
+        public ValidatorKeys decorateKeys(ValidatorKeys keys) {
+            return adversary == null ? keys : adversary.decorateKeys(keys);
+        }
+
+        @Override
+        public CorePorts decoratePorts(CorePorts ports) {
+            mutatingNetwork = cluster.createMutatingNetwork(validator.getIndex(), epochContext, ports.network());
+            CorePorts observed = new CorePorts(
+                    ports.clock(),
+                    ports.tasks(),
+                    mutatingNetwork != null
+                            ? mutatingNetwork
+                            : monitor.observeNetwork(host.decorateNetwork(ports.network())),
+                    ports.store(),
+                    ports.envelopes(),
+                    ports.blockListener(),
+                    parentOverride);
+            return adversary == null ? observed : adversary.decoratePorts(observed);
+        }
+
+        @Override
+        public void observeMessage(int peerIndex, VerifiedMessage message) {
+            if (adversary != null) {
+                adversary.observeMessage(peerIndex, message);
+            }
+            if (mutatingNetwork != null) {
+                mutatingNetwork.recordMessage(message.getMessage());
+            }
         }
     }
 }

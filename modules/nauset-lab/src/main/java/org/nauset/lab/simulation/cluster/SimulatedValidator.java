@@ -5,10 +5,16 @@ import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.crypto.SimulatedSecretStore;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.crypto.SharePair;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.envelope.Envelope;
 
 /**
@@ -19,19 +25,27 @@ public final class SimulatedValidator {
     /** The snapshot height in the latest status since the last loss of synced data. */
     long claimedSnapshotHeight;
 
+    /** In any epoch. */
+    long highestSentRound;
+
+    long wallOffsetMillis;
+    final SigningKey configuredKey;
+
     private final SimulatedCluster cluster;
     private final SimulationContext context;
     private final int index;
     private final ValidatorOptions options;
     private final ValidatorDisk disk;
+    private final SimulatedSecretStore secretStore;
+    private final @Nullable SharePair genesisShares;
     private @Nullable SimulatedProcess process;
     private @Nullable Runnable unitTrigger;
     private int outageCount;
     private int pauseCount;
-    private long wallOffsetMillis;
 
     private boolean isRetired;
     private boolean hasStaleDisk;
+    private boolean isUnconfirmed;
 
     SimulatedValidator(SimulatedCluster cluster, int index, ValidatorOptions options) {
         this.cluster = cluster;
@@ -39,6 +53,12 @@ public final class SimulatedValidator {
         this.index = index;
         this.options = options;
         disk = new ValidatorDisk(context.random(), options);
+        secretStore = new SimulatedSecretStore(context.random());
+        boolean isSpare = index >= cluster.getGenesis().getValidatorCount();
+        configuredKey = isSpare
+                ? cluster.keys.suite().generateSigningKey(context.random())
+                : cluster.keys.validatorKeys().get(index).validatorKey();
+        genesisShares = isSpare ? null : cluster.keys.genesisShares().get(index);
     }
 
     public int getIndex() {
@@ -47,6 +67,14 @@ public final class SimulatedValidator {
 
     public ValidatorDisk getDisk() {
         return disk;
+    }
+
+    public SimulatedSecretStore getSecretStore() {
+        return secretStore;
+    }
+
+    public long getHighestSentRound() {
+        return highestSentRound;
     }
 
     public @Nullable SimulatedProcess findProcess() {
@@ -73,7 +101,7 @@ public final class SimulatedValidator {
 
     /** True if the validator counts among the f faulty ones. */
     public boolean isFaulty() {
-        return !isExpectedToProgress() || hasStaleDisk || disk.isCorrupted();
+        return !isExpectedToProgress() || isUnconfirmed || disk.isCorrupted();
     }
 
     public void setWallOffsetMillis(long wallOffsetMillis) {
@@ -135,7 +163,8 @@ public final class SimulatedValidator {
     public void recordDiskLoss() {
         hasStaleDisk = true;
         claimedSnapshotHeight = 0;
-        cluster.signing.recordDiskLoss(index);
+        isUnconfirmed = true;
+        cluster.listCheckers().forEach(checkers -> checkers.recordDiskLoss(index));
     }
 
     /** latencyRecorder receives each accepted envelope's microseconds until its certified block. */
@@ -143,6 +172,21 @@ public final class SimulatedValidator {
         if (process != null && pauseCount == 0) {
             process.submitEnvelopes(envelopes, latencyRecorder, (unusedEnvelope, unusedCode) -> {});
         }
+    }
+
+    public void submitApprovals(ControlRecord record) {
+        if (process != null && pauseCount == 0) {
+            process.submitApprovals(record);
+        }
+    }
+
+    EpochSecrets createSecrets(SecretStore store) {
+        return new EpochSecrets(store, cluster.keys.clusterContext().getSchemes(), configuredKey, genesisShares);
+    }
+
+    /** The validator would not have to recover in the next epoch. */
+    void recordConfirmation() {
+        isUnconfirmed = hasStaleDisk;
     }
 
     void startProcess() {

@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.fault;
 
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.lab.simulation.check.ChangeChecker;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
@@ -50,7 +51,13 @@ final class DataLossFaults {
                 return;
             }
             // Any q - 1 repliers include one of f + 1 holders.
-            long holderCount = cluster.getSigning().countHolders(validator.getIndex(), status.lastSignedRound());
+            // They show only the units of their epoch.
+            ChangeChecker changes = cluster.getLedger().getChanges();
+            long holderCount = changes.getCommittee().epoch() > 0
+                    ? 0
+                    : cluster.getCheckers(changes.getEpochs().getNewest())
+                            .signing()
+                            .countHolders(validator.getIndex(), status.lastSignedRound());
             boolean isDetectable = holderCount > cluster.getGenesis().getFaultBound()
                     && cluster.listValidators(peer -> peer.getDisk().isCorrupted())
                             .isEmpty();
@@ -88,11 +95,11 @@ final class DataLossFaults {
     }
 
     private SimulatedValidator drawValidator() {
-        return context.random().drawElement(cluster.listValidators(SimulatedValidator::isExpectedToProgress));
+        return context.random().drawElement(period.listMembers(SimulatedValidator::isExpectedToProgress));
     }
 
     private boolean canLoseData(SimulatedValidator validator) {
-        return (validator.isFaulty() || period.getFaultBudget() > 0)
+        return (validator.isFaulty() || period.canBecomeFaulty(validator))
                 && (unmarkedValidator == null || !unmarkedValidator.hasStaleDisk());
     }
 }

@@ -1,9 +1,11 @@
 package org.nauset.lab.simulation.fault;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.genesis.Committee;
 
 /** The period of a run in which faults occur. Every fault ends with it at the latest. */
 final class FaultPeriod {
@@ -57,9 +59,29 @@ final class FaultPeriod {
         return context.random().drawSample(cluster.getValidators(), count);
     }
 
-    /** How many more validators may become faulty. */
-    int getFaultBudget() {
-        return cluster.getGenesis().getFaultBound()
-                - cluster.listValidators(SimulatedValidator::isFaulty).size();
+    /** True if no past, current or approved committee would then have more than f members that are faulty or absent. */
+    boolean canBecomeFaulty(SimulatedValidator validator) {
+        return cluster.getLedger()
+                .getChanges()
+                .streamCommittees()
+                .allMatch(committee -> isWithinFaultBound(committee, validator::equals));
+    }
+
+    boolean isWithinFaultBound(Committee committee, Predicate<SimulatedValidator> becomesFaulty) {
+        return committee.listRecipients().stream()
+                        .map(member -> cluster.getValidators().get(member.memberIndex()))
+                        .filter(becomesFaulty.or(SimulatedValidator::isFaulty).negate())
+                        .count()
+                >= committee.getQuorumSize();
+    }
+
+    /** Excludes the spare machines. One that lost its disk would have to join again, with a new key. */
+    List<SimulatedValidator> listMembers(Predicate<SimulatedValidator> filter) {
+        int nextMemberIndex = cluster.getLedger().getChanges().getCommittee().nextMemberIndex();
+        return cluster.listValidators(filter.and(validator -> validator.getIndex() < nextMemberIndex));
+    }
+
+    long getDurationMicros() {
+        return durationMicros;
     }
 }

@@ -64,6 +64,7 @@ public final class FaultSchedule {
             case POWER_LOSS -> machineFaults.injectPowerLoss();
             case POWER_LOSS_AFTER_UNIT -> machineFaults.injectPowerLossAfterUnit();
             case POWER_LOSS_IN_RECOVERY -> machineFaults.injectPowerLossInRecovery();
+            case POWER_LOSS_IN_CHANGE -> machineFaults.injectPowerLossInChange();
             case DISK_WIPE -> dataLossFaults.injectWipe();
             case DISK_ROLLBACK -> dataLossFaults.injectRollback();
             case FLIPPED_BYTE -> dataLossFaults.injectFlippedByte();

@@ -23,7 +23,7 @@ final class HistoryFaults {
     /** Each flip waits until its validator needs the file neither for replay nor for a unit above the floor. */
     void injectFlippedOldBytes() {
         long highestRound = cluster.getValidators().stream()
-                .mapToLong(validator -> cluster.getSigning().getHighestSentRound(validator.getIndex()))
+                .mapToLong(SimulatedValidator::getHighestSentRound)
                 .max()
                 .orElseThrow();
         for (SimulatedValidator validator : period.drawValidators()) {

@@ -22,7 +22,9 @@ final class LyingFaults {
         SeededRandom random = cluster.getContext().random();
         int faultBound = cluster.getGenesis().getFaultBound();
         List<Integer> liars = random.drawSample(
-                IntStream.range(0, cluster.getValidators().size()).boxed().toList(),
+                IntStream.range(0, cluster.getGenesis().getValidatorCount())
+                        .boxed()
+                        .toList(),
                 random.drawOneOf(faultBound, faultBound, random.nextInt(faultBound) + 1));
         double periodSeconds = (double) periodMicros / EventScheduler.MICROS_PER_SECOND;
         List<Fault> faults = new ArrayList<>();

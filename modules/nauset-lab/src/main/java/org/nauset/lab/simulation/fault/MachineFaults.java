@@ -53,6 +53,23 @@ final class MachineFaults {
                                 validator -> cutPower(validator, random.drawLogUniform(1_000, 300_000)))));
     }
 
+    /** All validators lose power just after a step of a change of committee, about once per change. */
+    void injectPowerLossInChange() {
+        // Each validator writes and erases one dealing per dealer, and has about ten other steps.
+        int validatorCount = cluster.getValidators().size();
+        int[] remainingCount = {random.nextInt(validatorCount * (2 * validatorCount + 10))};
+        cluster.setChangeStepListener(() -> {
+            if (remainingCount[0]-- == 0) {
+                period.scheduleFault(random.drawLogUniform(1, 20_000), () -> {
+                    context.coverage().incrementCount("power_losses_in_changes");
+                    cluster.getValidators()
+                            .forEach(validator -> cutPower(validator, random.drawLogUniform(1_000, 300_000)));
+                    injectPowerLossInChange();
+                });
+            }
+        });
+    }
+
     /** The second failure interrupts one of the first disk operations after the restart. */
     void injectPowerLossInRecovery() {
         for (SimulatedValidator validator : period.drawValidators()) {
@@ -90,10 +107,14 @@ final class MachineFaults {
 
     /** Stops up to count validators for the rest of the run, within the fault budget. */
     void retireValidators(int count) {
-        random.drawSample(
-                        cluster.listValidators(validator -> !validator.isFaulty()),
-                        Math.min(count, period.getFaultBudget()))
-                .forEach(SimulatedValidator::retireValidator);
+        List<SimulatedValidator> candidates = period.listMembers(validator -> !validator.isFaulty());
+        int remainingCount = count;
+        for (SimulatedValidator validator : random.drawSample(candidates, candidates.size())) {
+            if (remainingCount > 0 && period.canBecomeFaulty(validator)) {
+                remainingCount--;
+                validator.retireValidator();
+            }
+        }
     }
 
     private void cutPower(SimulatedValidator validator, long durationMicros) {

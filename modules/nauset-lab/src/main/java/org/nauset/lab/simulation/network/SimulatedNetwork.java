@@ -2,19 +2,23 @@ package org.nauset.lab.simulation.network;
 
 import com.google.common.collect.MapMaker;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
-import org.nauset.consensus.message.ForkProofMessage;
-import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.epoch.EpochNetwork;
+import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.MemberNetwork;
 import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.port.PeerSet;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.encoding.Bytes;
@@ -22,7 +26,7 @@ import org.nauset.protocol.encoding.MalformedException;
 
 /**
  * The links between all validators. Each pair has a connection with a live and a bulk lane in each direction. A
- * connection is up while both processes run, neither has muted the other and no fault cuts it.
+ * connection is up while both processes run, each has the other as a peer and has not muted it, and no fault cuts it.
  */
 public final class SimulatedNetwork {
     public static final long UNLIMITED_RATE = Long.MAX_VALUE;
@@ -39,6 +43,9 @@ public final class SimulatedNetwork {
         @Nullable
         Frame forkProof;
 
+        /** False while the sender's peer set lacks the recipient. */
+        boolean isPeer = true;
+
         int cutCount;
         long sentBytes;
         long writeCount;
@@ -51,7 +58,9 @@ public final class SimulatedNetwork {
     }
 
     private final SimulationContext context;
-    private final MessageVerifier verifier;
+    /** By validator. */
+    private final ClusterContext[] epochContexts;
+
     private final DelayModel delayModel;
     private final IntPredicate isHonest;
     private final int validatorCount;
@@ -71,15 +80,18 @@ public final class SimulatedNetwork {
     public SimulatedNetwork(
             SimulationContext context,
             ClusterContext clusterContext,
+            int validatorCount,
             DelayModel delayModel,
             long laneCapacityBytes,
             IntPredicate isHonest) {
         this.context = context;
-        this.verifier = new MessageVerifier(clusterContext);
+
         this.delayModel = delayModel;
         this.isHonest = isHonest;
-        validatorCount = clusterContext.getValidatorCount();
+        this.validatorCount = validatorCount;
         links = new Link[validatorCount][validatorCount];
+        epochContexts = new ClusterContext[validatorCount];
+        Arrays.fill(epochContexts, clusterContext);
         endpoints = new NetworkEndpoint[validatorCount];
         peerVersions = new PeerVersion[validatorCount];
         Arrays.fill(peerVersions, PeerVersion.NEWEST);
@@ -95,9 +107,38 @@ public final class SimulatedNetwork {
         }
     }
 
-    /** The sending side of a validator's links. */
+    /** The sending side of a validator's links in epoch 0. */
     public PeerNetwork createPort(int sender) {
-        return new PeerNetwork() {
+        MemberNetwork port = createMemberPort(sender);
+        return new EpochNetwork(port, 0, IntStream.range(0, validatorCount), sender, port::mutePeer);
+    }
+
+    /** The validator verifies the frames that arrive from now on in the epoch of clusterContext. */
+    public void setEpochContext(int validatorIndex, ClusterContext clusterContext) {
+        epochContexts[validatorIndex] = clusterContext;
+    }
+
+    /** The sending side of a validator's links. */
+    public MemberNetwork createMemberPort(int sender) {
+        return new MemberNetwork() {
+            @Override
+            public void setPeers(PeerSet peers) {
+                BitSet memberIndexes = new BitSet();
+                peers.peers().forEach(peer -> memberIndexes.set(peer.memberIndex()));
+                for (int peer = 0; peer < validatorCount; peer++) {
+                    if (links[sender][peer].isPeer != memberIndexes.get(peer)) {
+                        links[sender][peer].isPeer = memberIndexes.get(peer);
+                        resetConnection(sender, peer);
+                    }
+                }
+            }
+
+            @Override
+            public void unmutePeer(int peerIndex) {
+                links[sender][peerIndex].forkProof = null;
+                scheduleConnection(sender, peerIndex);
+            }
+
             @Override
             public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
                 if (peerIndex == sender) {
@@ -112,10 +153,10 @@ public final class SimulatedNetwork {
             }
 
             @Override
-            public void broadcast(PeerMessage message) {
-                Frame frame = new Frame(message, message.encode());
+            public void multicast(BitSet recipients, PeerMessage message, Bytes encoded) {
+                Frame frame = new Frame(message, encoded);
                 for (int recipient = 0; recipient < validatorCount; recipient++) {
-                    if (getPeerVersion(recipient).supportsType(message.getType())) {
+                    if (recipients.get(recipient) && getPeerVersion(recipient).supportsType(message.getType())) {
                         sendFrame(sender, recipient, frame);
                     }
                 }
@@ -140,8 +181,9 @@ public final class SimulatedNetwork {
             }
 
             @Override
-            public void mutePeer(int peerIndex, ForkProofMessage proof) {
-                links[sender][peerIndex].forkProof = new Frame(proof, proof.encode());
+            public void mutePeer(int peerIndex, Bytes refusalFrame) {
+                links[sender][peerIndex].forkProof = new Frame(
+                        PeerMessage.decode(EpochFrame.decode(refusalFrame).message()), refusalFrame);
                 closeConnection(sender, peerIndex);
                 truncateLink(peerIndex, sender, false);
                 scheduleRefusal(sender, peerIndex);
@@ -241,7 +283,7 @@ public final class SimulatedNetwork {
     private void deliverFrame(int sender, int recipient, Frame frame) {
         VerifiedMessage message;
         try {
-            message = frame.verifyOnce(verifier);
+            message = frame.verifyOnce(epochContexts[recipient]);
         } catch (MalformedException exception) {
             if (isHonest.test(sender)) {
                 throw new InvariantViolation("valid_frames", "validator=" + sender + " sent " + exception, exception);
@@ -308,6 +350,8 @@ public final class SimulatedNetwork {
                 && endpoints[first] != null
                 && endpoints[second] != null
                 && !link.isConnected
+                && link.isPeer
+                && links[second][first].isPeer
                 && link.cutCount == 0
                 && link.forkProof == null
                 && links[second][first].forkProof == null;

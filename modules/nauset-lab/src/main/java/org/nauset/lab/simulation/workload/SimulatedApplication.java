@@ -47,12 +47,12 @@ final class SimulatedApplication {
     }
 
     int getOpenCount() {
-        return openPayloads.size();
+        return model.isNeverEnrolled() ? 0 : openPayloads.size();
     }
 
     /** When the application last got an outcome, or began to wait for one; now if it waits for none. */
     long getProgressMicros() {
-        return openPayloads.isEmpty() ? ports.context.getNowMicros() : progressMicros;
+        return getOpenCount() == 0 ? ports.context.getNowMicros() : progressMicros;
     }
 
     /** Returns the sequence number, or -1 if the gateway has refused the instruction. */

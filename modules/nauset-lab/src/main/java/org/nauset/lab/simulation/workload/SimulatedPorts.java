@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.lab.simulation.check.ChangeChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
@@ -32,23 +33,26 @@ final class SimulatedPorts implements GatewayPorts {
 
     final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final ClusterKeys keys;
+    private final ChangeChecker changes;
     private final List<ClientApi> validators;
     private final ClientIdentity identity;
     private final UnaryOperator<Envelope> signer;
     /** These accept the gateway's connections and ignore its envelopes and receipt streams, for the whole run. */
     private final List<Integer> hostileValidators = new ArrayList<>();
 
-    private final ValidatorDirectory directory;
+    private ValidatorDirectory directory;
     private final long clockOffsetMillis;
 
     SimulatedPorts(
             SimulationContext context,
             ClusterKeys keys,
+            ChangeChecker changes,
             List<ClientApi> validators,
             ClientIdentity identity,
             UnaryOperator<Envelope> signer) {
         this.context = context;
         this.keys = keys;
+        this.changes = changes;
         this.validators = validators;
         this.identity = identity;
         this.signer = signer;
@@ -83,6 +87,9 @@ final class SimulatedPorts implements GatewayPorts {
 
     @Override
     public ValidatorDirectory getDirectory() {
+        if (directory.getCommittee().epoch() < changes.getCommittee().epoch()) {
+            directory = new ValidatorDirectory(changes.getCommittee(), hostileValidators);
+        }
         return directory;
     }
 

@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
@@ -21,14 +22,22 @@ public final class Workload {
     private final SimulationContext context;
     private final ClusterKeys keys;
     private final LedgerChecker ledger;
+    private final IntFunction<@Nullable SigningKey> memberKeys;
     private final List<ClientApi> validators;
     private final List<WorkloadClient> gateways = new ArrayList<>();
     private boolean isStopped;
 
-    public Workload(SimulationContext context, ClusterKeys keys, LedgerChecker ledger, List<ClientApi> validators) {
+    /** @param memberKeys the keys of the newest committee, by member index */
+    public Workload(
+            SimulationContext context,
+            ClusterKeys keys,
+            LedgerChecker ledger,
+            IntFunction<@Nullable SigningKey> memberKeys,
+            List<ClientApi> validators) {
         this.context = context;
         this.keys = keys;
         this.ledger = ledger;
+        this.memberKeys = memberKeys;
         this.validators = validators;
         for (int index = 0; index < keys.gatewayKeys().size(); index++) {
             addGateway(
@@ -76,7 +85,9 @@ public final class Workload {
         if (gateways.size() < MAX_CLIENT_COUNT && random.drawBoolean(0.02)) {
             SigningKey key = keys.suite().generateSigningKey(random);
             ClientRole role = random.drawBoolean(0.8) ? ClientRole.GATEWAY : ClientRole.READER;
-            int memberIndex = random.nextInt(keys.memberKeys().size());
+            int memberIndex = random.drawElement(
+                            ledger.getChanges().getCommittee().members())
+                    .memberIndex();
             addGateway(key, new ClientIdentity(role, memberIndex, Bytes.wrap(key.getPublicKey())))
                     .submitRegistration(EntryKind.ENROLMENT);
             if (random.drawBoolean(0.15)) {
@@ -92,7 +103,8 @@ public final class Workload {
     }
 
     private WorkloadClient addGateway(SigningKey key, ClientIdentity identity) {
-        gateways.add(new WorkloadClient(context, keys, validators, key, identity, ledger.registerClient(identity)));
+        gateways.add(new WorkloadClient(
+                context, keys, validators, key, identity, () -> memberKeys.apply(identity.memberIndex()), ledger));
         return gateways.getLast();
     }
 }

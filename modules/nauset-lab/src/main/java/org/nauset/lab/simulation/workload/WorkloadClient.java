@@ -4,10 +4,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.lab.simulation.check.ChangeChecker;
 import org.nauset.lab.simulation.check.ClientModel;
+import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
@@ -32,6 +36,8 @@ final class WorkloadClient {
     private final List<ClientApi> validators;
     private final SigningKey key;
     private final ClientIdentity identity;
+    private final Supplier<@Nullable SigningKey> memberKey;
+    private final ChangeChecker changes;
     private final ClientModel model;
     private final boolean isOrdered;
     private final List<Envelope> unsettledEnvelopes = new ArrayList<>();
@@ -46,13 +52,16 @@ final class WorkloadClient {
             List<ClientApi> validators,
             SigningKey key,
             ClientIdentity identity,
-            ClientModel model) {
+            Supplier<@Nullable SigningKey> memberKey,
+            LedgerChecker ledger) {
         this.context = context;
         this.keys = keys;
         this.validators = validators;
         this.key = key;
         this.identity = identity;
-        this.model = model;
+        this.memberKey = memberKey;
+        changes = ledger.getChanges();
+        model = ledger.registerClient(identity);
         isOrdered = context.random().drawBoolean(0.3);
         int envelopeInstructions = context.random().drawOneOf(1, 4, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
         GatewaySettings settings = new GatewaySettings(
@@ -60,7 +69,9 @@ final class WorkloadClient {
         application = identity.role() != ClientRole.GATEWAY
                 ? null
                 : new SimulatedApplication(
-                        new SimulatedPorts(context, keys, validators, identity, this::signForGateway), settings, model);
+                        new SimulatedPorts(context, keys, changes, validators, identity, this::signForGateway),
+                        settings,
+                        model);
         scheduleRetry();
     }
 
@@ -76,8 +87,11 @@ final class WorkloadClient {
     }
 
     void submitRegistration(EntryKind kind) {
-        SigningKey memberKey = keys.memberKeys().get(identity.memberIndex());
-        submitDirectly(Envelope.signRegistration(keys.clusterContext().getSigningContext(), memberKey, kind, identity));
+        SigningKey currentKey = memberKey.get();
+        if (currentKey == null) {
+            return;
+        }
+        submitDirectly(signRegistration(kind, currentKey));
         context.coverage().incrementCount("registrations");
     }
 
@@ -139,8 +153,16 @@ final class WorkloadClient {
     /** Signs cancellations or other payloads under the sequence numbers of originalPayloads. */
     private void submitConflict(long firstSequence, Collection<Bytes> originalPayloads) {
         boolean isCancellation = context.random().nextBoolean();
+        // Gateways keep the limits of the genesis, so only these envelopes use a raised one.
+        int maxPayloadBytes = changes.getCommittee().parameters().maxPayloadBytes();
+        boolean usesRaisedLimit = originalPayloads.size() == 1
+                && maxPayloadBytes > keys.getGenesis().parameters().maxPayloadBytes();
         List<Bytes> payloads = originalPayloads.stream()
-                .map(original -> context.random().drawBytes(isCancellation ? 0 : (original.getLength() + 1) % 8))
+                .map(original -> context.random()
+                        .drawBytes(
+                                isCancellation
+                                        ? 0
+                                        : usesRaisedLimit ? maxPayloadBytes : (original.getLength() + 1) % 8))
                 .toList();
         EntryKind kind = isCancellation ? EntryKind.CANCELLATION : EntryKind.INSTRUCTION;
         submitDirectly(Envelope.sign(
@@ -154,6 +176,10 @@ final class WorkloadClient {
         context.coverage().incrementCount("conflicting_envelopes");
     }
 
+    private Envelope signRegistration(EntryKind kind, SigningKey currentKey) {
+        return Envelope.signRegistration(keys.clusterContext().getSigningContext(), currentKey, kind, identity);
+    }
+
     private void submitDirectly(Envelope envelope) {
         model.recordSignedEnvelope(envelope);
         unsettledEnvelopes.add(envelope);
@@ -165,6 +191,10 @@ final class WorkloadClient {
     private void scheduleRetry() {
         context.scheduler().scheduleAfter(context.random().nextLong(200_000, 1_200_000), () -> {
             unsettledEnvelopes.removeIf(model::isSettled);
+            // The member key may have been replaced.
+            unsettledEnvelopes.replaceAll(envelope -> envelope.getKind().isRegistration()
+                    ? signRegistration(envelope.getKind(), Objects.requireNonNull(memberKey.get()))
+                    : envelope);
             sendEnvelopes(context.random().drawElement(validators), List.copyOf(unsettledEnvelopes));
             scheduleRetry();
         });

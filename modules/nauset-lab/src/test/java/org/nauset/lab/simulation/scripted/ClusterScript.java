@@ -14,6 +14,9 @@ import org.nauset.storage.StoreSettings;
 /** The settings of a {@link ScriptedCluster}. A test overwrites the defaults that matter to it. */
 final class ClusterScript {
     int validatorCount = 4;
+    /** Machines that are stopped until the test starts them. */
+    int spareCount;
+
     int gatewayCount = 1;
     int gcDepth = 100;
     int snapshotInterval = 200;

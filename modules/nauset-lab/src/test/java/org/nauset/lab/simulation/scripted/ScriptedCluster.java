@@ -68,12 +68,13 @@ final class ScriptedCluster {
         customizer.accept(script);
         keys = ClusterKeys.dealCluster(
                 script.suite, script.createParameters(), script.validatorCount, script.gatewayCount, context.random());
-        roundLimits = new long[script.validatorCount];
+        roundLimits = new long[script.validatorCount + script.spareCount];
         limitRounds(Long.MAX_VALUE);
         // Equal intervals make the round rate independent of the load.
         simulation = new SimulatedCluster(
                 context,
                 keys,
+                script.spareCount,
                 script.delayModel,
                 script.laneCapacityBytes,
                 index -> new ValidatorOptions(
@@ -93,6 +94,7 @@ final class ScriptedCluster {
             getValidator(index).beginOutage();
             byzantinePeers.put(index, new ByzantinePeer(this, index));
         }
+        IntStream.range(script.validatorCount, roundLimits.length).forEach(this::stopValidator);
         simulation.assignLies(lies);
         simulation.startValidators();
         byzantinePeers.forEach(simulation.getNetwork()::attachEndpoint);
@@ -344,7 +346,7 @@ final class ScriptedCluster {
     }
 
     private static List<Object> listContent(CertifiedBlock block) {
-        return List.of(block.checkpoint(), block.batch(), block.entries());
+        return List.of(block.checkpoint(), block.batch(), block.records(), block.entries());
     }
 
     private void interceptInput(int index) {

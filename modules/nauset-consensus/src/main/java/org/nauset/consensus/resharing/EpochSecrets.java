@@ -24,6 +24,7 @@ import org.nauset.protocol.genesis.Member;
 public final class EpochSecrets {
     private static final String ENTERED_EPOCH_NAME = "entered-epoch";
     private static final String SHARES_ITEM = "shares";
+    private static final Pattern VALIDATOR_KEY_NAME = Pattern.compile("validator-([0-9a-f]{64})");
 
     /** The groups are the epoch that an attempt would start, its counter, and the item. */
     private static final Pattern ATTEMPT_NAME = Pattern.compile("epoch-(\\d{1,10})-attempt-(\\d{1,18})-(.+)");
@@ -107,6 +108,15 @@ public final class EpochSecrets {
         }
         SigningKey key = schemes.createEd25519Key(seed.toByteArray());
         return hasPublicKey(key, publicKey) ? key : null;
+    }
+
+    /** The public keys that {@link #addValidatorKey} has stored. */
+    public List<Bytes> listReplacementKeys() {
+        return store.listNames().stream()
+                .map(VALIDATOR_KEY_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(match -> Bytes.parseHex(match.group(1)))
+                .toList();
     }
 
     /** Stores and returns a replacement key. The validator uses it in the epochs that list it. */

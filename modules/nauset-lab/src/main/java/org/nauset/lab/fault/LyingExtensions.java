@@ -4,6 +4,7 @@ import io.grpc.ServerInterceptor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.ValidatorKeys;
@@ -21,7 +22,8 @@ import org.nauset.protocol.genesis.DealtCluster;
 
 /** Adds the lying actions to a validator's other faults. All liars know one another's validator keys. */
 final class LyingExtensions extends FaultExtensions {
-    private final Adversary adversary;
+    private final Function<ClusterContext, Adversary> adversaryFactory;
+    private Adversary adversary;
 
     LyingExtensions(Scenario scenario, int validatorIndex, FaultClock clock, DealtCluster cluster) {
         super(scenario, validatorIndex, clock);
@@ -34,8 +36,8 @@ final class LyingExtensions extends FaultExtensions {
         }
         byte[] memberSeed =
                 cluster.memberSecrets().get(validatorIndex).memberSeed().toByteArray();
-        adversary = new Adversary(
-                new ClusterContext(cluster.genesis(), new NativeSignatureSchemes()),
+        adversaryFactory = epoch -> new Adversary(
+                epoch,
                 validatorIndex,
                 colluderKeys,
                 new MemberAccess(Ed25519Keys.createSigningKey(memberSeed), Ed25519Keys::createSigningKey, (_, _) -> {}),
@@ -44,6 +46,12 @@ final class LyingExtensions extends FaultExtensions {
                         .toList(),
                 clock::getFaultTimeSeconds,
                 computeSeed(scenario, validatorIndex));
+        adversary = adversaryFactory.apply(new ClusterContext(cluster.genesis(), new NativeSignatureSchemes()));
+    }
+
+    @Override
+    public void handleEpochStart(ClusterContext cluster) {
+        adversary = adversaryFactory.apply(cluster);
     }
 
     @Override

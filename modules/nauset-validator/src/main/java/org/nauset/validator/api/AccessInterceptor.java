@@ -1,56 +1,62 @@
 package org.nauset.validator.api;
 
-import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiErrors;
-import org.nauset.protocol.api.AuthenticationToken;
-import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.api.TokenAudience;
-import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.crypto.VerifyingKey;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.genesis.GenesisMember;
+import org.nauset.protocol.api.EpochMetadata;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.validator.api.fairness.Account;
 
 /** Authenticates every call, checks the caller's role and revocation, and allocates its share of the calls. */
 final class AccessInterceptor implements ServerInterceptor {
-    private record AccessRule(Set<CallerRole> roles, boolean allowsRevoked, ResourceKind resource) {}
+    /** @param needsMembership true if a validator that is joining or retired refuses the call */
+    private record AccessRule(
+            Set<CallerRole> roles, boolean allowsRevoked, boolean needsMembership, ResourceKind resource) {}
 
-    private static final Set<CallerRole> GATEWAY_ONLY = EnumSet.of(CallerRole.GATEWAY);
-    private static final Set<CallerRole> ANY_ROLE = EnumSet.allOf(CallerRole.class);
-    private static final Map<String, AccessRule> RULES_BY_METHOD = Map.of(
-            NausetGrpc.getSubmitMethod().getFullMethodName(),
-            new AccessRule(EnumSet.of(CallerRole.GATEWAY, CallerRole.MEMBER), false, ResourceKind.STREAMS),
-            NausetGrpc.getWatchReceiptsMethod().getFullMethodName(),
-            new AccessRule(GATEWAY_ONLY, true, ResourceKind.STREAMS),
-            NausetGrpc.getGetReceiptMethod().getFullMethodName(),
-            new AccessRule(GATEWAY_ONLY, true, ResourceKind.QUERIES),
-            NausetGrpc.getGetGatewayStatusMethod().getFullMethodName(),
-            new AccessRule(GATEWAY_ONLY, true, ResourceKind.QUERIES),
-            NausetGrpc.getReadEntriesMethod().getFullMethodName(),
-            new AccessRule(EnumSet.of(CallerRole.READER), false, ResourceKind.ENTRY_STREAMS),
-            NausetGrpc.getGetGatewayMethod().getFullMethodName(),
-            new AccessRule(EnumSet.of(CallerRole.READER, CallerRole.MEMBER), false, ResourceKind.QUERIES),
-            NausetGrpc.getGetStatusMethod().getFullMethodName(),
-            new AccessRule(ANY_ROLE, false, ResourceKind.QUERIES),
-            NausetGrpc.getGetForkProofsMethod().getFullMethodName(),
-            new AccessRule(ANY_ROLE, false, ResourceKind.QUERIES));
+    private static final AccessRule RECEIPT_QUERY =
+            new AccessRule(EnumSet.of(CallerRole.GATEWAY), true, true, ResourceKind.QUERIES);
+    private static final AccessRule STATUS_QUERY =
+            new AccessRule(EnumSet.allOf(CallerRole.class), false, false, ResourceKind.QUERIES);
+    private static final Map<String, AccessRule> RULES_BY_METHOD = Map.ofEntries(
+            Map.entry(
+                    "Submit",
+                    new AccessRule(
+                            EnumSet.of(CallerRole.GATEWAY, CallerRole.MEMBER), false, true, ResourceKind.STREAMS)),
+            Map.entry(
+                    "WatchReceipts", new AccessRule(EnumSet.of(CallerRole.GATEWAY), true, true, ResourceKind.STREAMS)),
+            Map.entry("GetReceipt", RECEIPT_QUERY),
+            Map.entry("GetGatewayStatus", RECEIPT_QUERY),
+            Map.entry(
+                    "ReadEntries",
+                    new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
+            Map.entry(
+                    "GetGateway",
+                    new AccessRule(
+                            EnumSet.of(CallerRole.READER, CallerRole.MEMBER), false, true, ResourceKind.QUERIES)),
+            Map.entry("GetStatus", STATUS_QUERY),
+            Map.entry("GetForkProofs", STATUS_QUERY),
+            Map.entry("GetReconfiguration", STATUS_QUERY),
+            // A revoked gateway needs the epoch that removed its member to find its last receipts.
+            Map.entry("GetEpochs", new AccessRule(EnumSet.allOf(CallerRole.class), true, false, ResourceKind.QUERIES)),
+            Map.entry(
+                    "SubmitApprovals",
+                    new AccessRule(EnumSet.of(CallerRole.MEMBER), false, true, ResourceKind.QUERIES)));
 
+    private final CallerAuthenticator authenticator;
     private final ApiContext context;
     private final ConnectionTable connections;
     private final ApiResources resources;
@@ -58,6 +64,7 @@ final class AccessInterceptor implements ServerInterceptor {
 
     AccessInterceptor(
             ApiContext context, ConnectionTable connections, ApiResources resources, TrafficCounters counters) {
+        authenticator = new CallerAuthenticator(context, counters);
         this.resources = resources;
         this.counters = counters;
         this.context = context;
@@ -66,11 +73,12 @@ final class AccessInterceptor implements ServerInterceptor {
 
     @Override
     public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
-            ServerCall<RequestT, ResponseT> call, Metadata headers, ServerCallHandler<RequestT, ResponseT> next) {
+            ServerCall<RequestT, ResponseT> plainCall, Metadata headers, ServerCallHandler<RequestT, ResponseT> next) {
+        ServerCall<RequestT, ResponseT> call = addEpochMetadata(plainCall);
         CallSession session = null;
         try {
-            session = authenticateCaller(call.getAttributes(), headers);
-            authorizeCall(session, call.getMethodDescriptor().getFullMethodName());
+            session = authenticateCaller(call, headers);
+            authorizeCall(session, call.getMethodDescriptor());
         } catch (RefusalException refusal) {
             counters.recordRefusal(
                     session == null
@@ -84,77 +92,51 @@ final class AccessInterceptor implements ServerInterceptor {
                 Context.current().withValue(CallSession.CONTEXT_KEY, session), call, headers, next);
     }
 
-    private CallSession authenticateCaller(Attributes callAttributes, Metadata headers) throws RefusalException {
-        ClientConnection connection = connections.findConnection(callAttributes);
+    private <RequestT, ResponseT> ServerCall<RequestT, ResponseT> addEpochMetadata(
+            ServerCall<RequestT, ResponseT> call) {
+        return new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void sendHeaders(Metadata headers) {
+                EpochMetadata.writeEpoch(headers, context.getNewestEpoch());
+                super.sendHeaders(headers);
+            }
+
+            @Override
+            public void close(Status status, Metadata trailers) {
+                EpochMetadata.writeEpoch(trailers, context.getNewestEpoch());
+                super.close(status, trailers);
+            }
+        };
+    }
+
+    private CallSession authenticateCaller(ServerCall<?, ?> call, Metadata headers) throws RefusalException {
+        ClientConnection connection = connections.findConnection(call.getAttributes());
         if (connection == null) {
             throw new RefusalException(ErrorCode.UNAVAILABLE, "the connection has closed");
         }
         connection.recordCall();
         RefusalException.throwIfPresent(connection.findBadSignatureError());
-        AuthenticationToken token = decodeToken(headers);
-        Caller caller = token.caller();
-        Digest clientId = caller.role() == CallerRole.MEMBER
-                ? Digest.ZERO
-                : caller.toIdentity().computeId();
-        Account account = new Account(caller.memberIndex(), clientId);
-        if (!connection.hasVerifiedToken(token)) {
-            // The signature comes first, so that only the key's holder learns whether it is enrolled.
-            VerifyingKey key = Ed25519Keys.decodeVerifyingKey(caller.publicKey().toByteArray());
-            if (!token.verifySignature(
-                    context.signingContext(), new TokenAudience(context.validatorIndex(), Bytes.EMPTY), key)) {
-                connection.recordBadSignature();
-                throw new RefusalException(
-                        ErrorCode.BAD_SIGNATURE,
-                        "the token's signature is invalid for validatorIndex=" + context.validatorIndex()
-                                + " of clusterId=" + context.signingContext().clusterId());
-            }
-            checkEnrolment(caller, clientId, connection);
-            connection.addVerifiedToken(token, account);
-        }
-        return new CallSession(caller, account, connection, counters);
+        boolean isEpochQuery = call.getMethodDescriptor()
+                .getFullMethodName()
+                .equals(NausetGrpc.getGetEpochsMethod().getFullMethodName());
+        return authenticator.authenticateCaller(connection, headers, isEpochQuery);
     }
 
-    private static AuthenticationToken decodeToken(Metadata headers) throws RefusalException {
-        byte[] encoded = headers.get(AuthenticationToken.METADATA_KEY);
-        if (encoded == null) {
-            throw new RefusalException(
-                    ErrorCode.BAD_SIGNATURE, "metadata " + AuthenticationToken.METADATA_KEY.name() + " is missing");
-        }
-        try {
-            return AuthenticationToken.decode(encoded);
-        } catch (MalformedException exception) {
-            throw new RefusalException(ErrorCode.BAD_SIGNATURE, "the token is malformed: " + exception.getMessage());
-        }
-    }
-
-    private void checkEnrolment(Caller caller, Digest clientId, ClientConnection connection) throws RefusalException {
-        List<GenesisMember> members = context.genesis().members();
-        boolean isEnrolled = caller.role() == CallerRole.MEMBER
-                ? caller.memberIndex() < members.size()
-                        && members.get(caller.memberIndex()).memberPublicKey().equals(caller.publicKey())
-                : context.clients().findClient(clientId) != null;
-        if (!isEnrolled) {
-            // Anyone can sign with a key of their own, so such checks are limited like failed ones.
-            connection.recordBadSignature();
-            throw new RefusalException(ApiErrors.createError(
-                    ErrorCode.NOT_ENROLLED,
-                    "this validator knows no key with role=" + caller.role() + ", memberIndex=" + caller.memberIndex()
-                            + " and publicKey=" + caller.publicKey().toHex() + "; its member must enrol it first",
-                    1_000));
-        }
-    }
-
-    private void authorizeCall(CallSession session, String methodName) throws RefusalException {
-        AccessRule rule = Objects.requireNonNull(RULES_BY_METHOD.get(methodName), methodName);
+    private void authorizeCall(CallSession session, MethodDescriptor<?, ?> method) throws RefusalException {
+        AccessRule rule = Objects.requireNonNull(RULES_BY_METHOD.get(method.getBareMethodName()));
         CallerRole role = session.caller().role();
         if (!rule.roles().contains(role)) {
             throw new RefusalException(
-                    ErrorCode.FORBIDDEN, "role=" + role + " for method=" + methodName + "; expected " + rule.roles());
+                    ErrorCode.FORBIDDEN,
+                    "role=" + role + " for method=" + method.getFullMethodName() + "; expected " + rule.roles());
         }
-        if (role != CallerRole.MEMBER
-                && !rule.allowsRevoked()
-                && context.clients().getClient(session.getClientId()).isRevoked()) {
+        if (role != CallerRole.MEMBER && !rule.allowsRevoked() && context.isRevoked(session)) {
             throw new RefusalException(session.createRevokedError());
+        }
+        ServiceStatus status = context.getStatus();
+        EpochStatus.Role ownRole = status.epoch().role();
+        if (rule.needsMembership() && (ownRole == EpochStatus.Role.JOINING || ownRole == EpochStatus.Role.RETIRED)) {
+            RefusalException.throwIfPresent(status.findRoleError());
         }
         CallSession.runAtEndOfCall(
                 resources.allocateSlot(rule.resource(), session.account(), session.connection())::release);

@@ -1,19 +1,17 @@
 package org.nauset.validator.api;
 
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.unit.ForkProof;
 import org.nauset.validator.submission.SubmissionQueue;
 
 /**
  * The parts of a validator that the client API uses. All are thread-safe.
  *
  * @param statusSupplier called on network threads for every Submit request, so it must be cheap and must not block
- * @param forkProofSupplier called on an archive thread, and may block
  * @param failureHandler receives an unexpected exception of a call or of the block feed, and stops the validator
  */
 public record ApiContext(
@@ -24,10 +22,25 @@ public record ApiContext(
         ClientDirectory clients,
         BlockArchive archive,
         Supplier<ServiceStatus> statusSupplier,
-        Supplier<List<ForkProof>> forkProofSupplier,
+        EpochService epochs,
         Consumer<Throwable> failureHandler) {
 
     ServiceStatus getStatus() {
         return statusSupplier.get();
+    }
+
+    Committee getCommittee() {
+        return getStatus().getCommittee();
+    }
+
+    /** The newest epoch that this validator can prove. */
+    int getNewestEpoch() {
+        return epochs.getEpochChain().getNewest().getNumber();
+    }
+
+    /** A removed member's clients count as revoked before the entries that revoke them exist. */
+    boolean isRevoked(CallSession session) {
+        return clients.getClient(session.getClientId()).isRevoked()
+                || getCommittee().findMember(session.caller().memberIndex()) == null;
     }
 }

@@ -41,6 +41,10 @@ public final class ApiResources {
         }
     }
 
+    void setLimits(ApiLimits limits, int memberCount) {
+        resources.forEach((kind, resource) -> resource.setLimits(limits.computeLimits(kind, memberCount)));
+    }
+
     public long getAmount(ResourceKind kind, int memberIndex) {
         return getResource(kind).getAmount(memberIndex);
     }

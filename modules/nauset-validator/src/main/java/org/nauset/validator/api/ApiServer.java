@@ -17,15 +17,18 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
 import org.nauset.consensus.port.BlockListener;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.protocol.genesis.Member;
 
 /**
  * The gRPC server for clients. Calls run on the given event loops; whatever may block on the disk runs on two threads
@@ -38,6 +41,9 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     /** Clients may ping every KEEPALIVE_SECONDS; half of that tolerates pings that the network bunches together. */
     private static final int MIN_PING_INTERVAL_SECONDS = ApiMessages.KEEPALIVE_SECONDS / 2;
 
+    /** Clients that follow epochs reconnect by themselves within this time. The others are disconnected within twice that. */
+    private static final Duration REPLACED_KEY_GRACE_PERIOD = Duration.ofSeconds(20);
+
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     /** gRPC logs a stack trace for every failed connection or stream, which would let anyone fill the log. */
@@ -47,7 +53,8 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         CONNECTION_LOGGER.setLevel(Level.SEVERE);
     }
 
-    private final int memberCount;
+    private final ApiContext context;
+    private final ApiLimits limits;
     private final BlockFeed feed;
     private final TrafficCounters counters = new TrafficCounters();
     private final ApiResources resources;
@@ -63,12 +70,13 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     public ApiServer(
             ApiContext context,
             InetSocketAddress listenAddress,
-            TlsIdentity tlsIdentity,
+            X509ExtendedKeyManager keyManager,
             EventLoopGroup eventLoops,
             Class<? extends ServerChannel> channelType,
             List<ServerInterceptor> interceptors,
             ApiLimits limits) {
-        memberCount = context.genesis().getValidatorCount();
+        this.context = context;
+        this.limits = limits;
         resources = new ApiResources(context, limits);
         executors = new ServiceExecutors(limits.serviceCoreCount(), context.failureHandler());
         connections = new ConnectionTable(limits, resources, executors);
@@ -85,7 +93,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
-                .sslContext(createSslContext(tlsIdentity))
+                .sslContext(createSslContext(keyManager))
                 .directExecutor()
                 // Without compression, the work per request is bounded by the bytes that the client sends.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
@@ -106,6 +114,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
 
     /** Binds the listen address. */
     public void start() throws IOException {
+        resources.setLimits(limits, context.getCommittee().getValidatorCount());
         server.start();
     }
 
@@ -118,8 +127,18 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         return server.getPort();
     }
 
-    public int getMemberCount() {
-        return memberCount;
+    /** Ends the streams of a retired validator, and the connections whose tokens cover a replaced key. */
+    public void handleEpochChange(EpochStatus previous, EpochStatus current) {
+        resources.setLimits(limits, current.epoch().committee().getValidatorCount());
+        Member previousMember = previous.epoch().committee().findMember(context.validatorIndex());
+        Member member = current.epoch().committee().findMember(context.validatorIndex());
+        if (current.role() == EpochStatus.Role.RETIRED && previous.role() != EpochStatus.Role.RETIRED) {
+            connections.closeConnections(Duration.ZERO);
+        } else if (previousMember != null
+                && member != null
+                && !member.validatorPublicKey().equals(previousMember.validatorPublicKey())) {
+            connections.closeConnections(REPLACED_KEY_GRACE_PERIOD);
+        }
     }
 
     public int getConnectionCount() {
@@ -164,10 +183,9 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         executors.close();
     }
 
-    private static SslContext createSslContext(TlsIdentity tlsIdentity) {
+    private static SslContext createSslContext(X509ExtendedKeyManager keyManager) {
         try {
-            return GrpcSslContexts.configure(
-                            SslContextBuilder.forServer(tlsIdentity.createKeyManager()), SslProvider.OPENSSL)
+            return GrpcSslContexts.configure(SslContextBuilder.forServer(keyManager), SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
                     .build();
         } catch (SSLException exception) {

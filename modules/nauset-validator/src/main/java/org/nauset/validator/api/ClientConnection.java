@@ -205,6 +205,11 @@ final class ClientConnection {
         return true;
     }
 
+    /** Thread-safe. */
+    void scheduleClose(long delayMillis) {
+        var _ = acceptingLoop.schedule(this::tryClose, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
     void closeIfUnregistered() {
         if (!isRegistered) {
             tryClose();

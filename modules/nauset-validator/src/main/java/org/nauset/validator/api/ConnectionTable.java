@@ -7,9 +7,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.validator.api.fairness.FairExecutor;
@@ -48,6 +50,15 @@ final class ConnectionTable extends ChannelInboundHandlerAdapter {
 
     int getConnectionCount() {
         return connections.size();
+    }
+
+    /** Closes each present connection after a random time from minDelay to twice that. Thread-safe. */
+    void closeConnections(Duration minDelay) {
+        long minDelayMillis = minDelay.toMillis();
+        connections
+                .values()
+                .forEach(connection -> connection.scheduleClose(
+                        ThreadLocalRandom.current().nextLong(minDelayMillis, 2 * minDelayMillis + 1)));
     }
 
     /** Returns null if the call's connection has closed. */

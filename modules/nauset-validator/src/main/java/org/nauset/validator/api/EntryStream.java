@@ -59,7 +59,7 @@ final class EntryStream {
     private synchronized void sendNextBlock() throws RefusalException {
         // The block is read first, so the revocation check covers every block up to it.
         CertifiedBlock block = responses.isReady() ? findNextBlock() : null;
-        if (context.clients().getClient(session.getClientId()).isRevoked()) {
+        if (context.isRevoked(session)) {
             throw new RefusalException(session.createRevokedError());
         }
         if (block == null) {

@@ -11,18 +11,24 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.EntryChunk;
+import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ForkProofs;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetEpochsRequest;
 import org.nauset.protocol.grpc.GetForkProofsRequest;
 import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
+import org.nauset.protocol.grpc.GetReconfigurationRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
+import org.nauset.protocol.grpc.ReconfigurationStatus;
+import org.nauset.protocol.grpc.SubmitApprovalsRequest;
+import org.nauset.protocol.grpc.SubmitApprovalsResponse;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.grpc.ValidatorStatus;
@@ -42,6 +48,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     private final BlockFeed feed;
     private final GatewayClaims claims = new GatewayClaims(Ticker.systemTicker());
     private final ServiceExecutors executors;
+    private final EpochQueries epochQueries;
     /** One per event loop. */
     private final Map<Executor, VerificationBudget> verificationBudgets = new ConcurrentHashMap<>();
 
@@ -49,6 +56,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
         this.context = context;
         this.feed = feed;
         this.executors = executors;
+        epochQueries = new EpochQueries(context.epochs());
     }
 
     @Override
@@ -156,11 +164,27 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getForkProofs(GetForkProofsRequest request, StreamObserver<ForkProofs> observer) {
-        runQuery(executors.getArchiveExecutor(), observer, () -> {
-            ForkProofs.Builder proofs = ForkProofs.newBuilder();
-            context.forkProofSupplier().get().forEach(proof -> proofs.addProofs(ApiMessages.encodeValue(proof::write)));
-            return proofs.build();
-        });
+        runQuery(executors.getArchiveExecutor(), observer, epochQueries::listForkProofs);
+    }
+
+    @Override
+    public void getEpochs(GetEpochsRequest request, StreamObserver<EpochProofs> observer) {
+        CallSession session = CallSession.getCurrent();
+        runQuery(
+                session.connection().getCallExecutor(),
+                observer,
+                () -> epochQueries.listProofs(
+                        request.getKnownEpoch(), session.caller().memberIndex()));
+    }
+
+    @Override
+    public void submitApprovals(SubmitApprovalsRequest request, StreamObserver<SubmitApprovalsResponse> observer) {
+        runQuery(executors.getArchiveExecutor(), observer, () -> epochQueries.addApprovals(request));
+    }
+
+    @Override
+    public void getReconfiguration(GetReconfigurationRequest request, StreamObserver<ReconfigurationStatus> observer) {
+        runQuery(executors.getArchiveExecutor(), observer, epochQueries::getReconfiguration);
     }
 
     private <T> void runQuery(FairExecutor executor, StreamObserver<T> observer, Query<T> query) {

@@ -213,7 +213,7 @@ final class ReceiptStream {
         long sentBytes = 0;
         int lastIndex = firstIndex;
         for (int index = firstIndex; index != NO_INDEX && (isLive || responses.isReady()); ) {
-            ReceiptBatch.Builder batch = block.createBatch();
+            ReceiptBatch.Builder batch = block.createBatch().setEpoch(context.getNewestEpoch());
             for (; index != NO_INDEX && batch.getProofsCount() < ApiMessages.MAX_BATCH_RECEIPTS; ordinal++) {
                 if (ordinal >= nextOrdinal) {
                     batch.addProofs(block.createProof(index));

@@ -1,11 +1,15 @@
 package org.nauset.validator.api;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiErrors;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.HeightRange;
@@ -15,6 +19,7 @@ import org.nauset.validator.config.SoftwareVersion;
 /** The state of the validator, as the client API reports it and as submissions depend on it. */
 public record ServiceStatus(
         CoreStatus core,
+        EpochStatus epoch,
         List<Integer> connectedPeers,
         long storedBytes,
         long freeDiskBytes,
@@ -37,6 +42,34 @@ public record ServiceStatus(
 
     static ApiError createUnavailableError(String message) {
         return ApiErrors.createError(ErrorCode.UNAVAILABLE, message, RETRY_DELAY_MILLIS);
+    }
+
+    /** The indexes in the core's status are positions in this committee. */
+    public Committee getCommittee() {
+        return epoch.epoch().committee();
+    }
+
+    /** The member indexes of the muted validators. */
+    public List<Integer> listMutedMembers() {
+        return core.mutedValidators().stream()
+                .map(index -> getCommittee().members().get(index).memberIndex())
+                .toList();
+    }
+
+    /** Returns why the validator's role keeps it from ordering submissions, or null. */
+    @Nullable
+    ApiError findRoleError() {
+        String cause = switch (epoch.role()) {
+            case VOTING -> null;
+            case LEAVING -> "the reconfiguration in progress removes it";
+            case JOINING -> "no reconfiguration has added it yet";
+            case OBSERVING -> "it has no key shares of this epoch";
+            case RETIRED -> "a reconfiguration has removed it";
+        };
+        return cause == null
+                ? null
+                : createUnavailableError("this validator has role=" + epoch.role() + " in epoch="
+                        + getCommittee().epoch() + ": " + cause);
     }
 
     /** Returns why this validator's state may be stale, or null if it is current. */
@@ -80,10 +113,17 @@ public record ServiceStatus(
 
     /** Returns why a submission would not be ordered promptly, or null if it would. */
     public @Nullable ApiError findReadinessError() {
-        return findServiceError(CHECKPOINT_TIMEOUT_MILLIS);
+        ApiError error = findServiceError(CHECKPOINT_TIMEOUT_MILLIS);
+        return error == null && epoch.isUnconfirmed()
+                ? createUnavailableError("certifiedHeight=" + core.certifiedHeight()
+                        + " has not reached the fence of this validator's recovery")
+                : error;
     }
 
     private @Nullable ApiError findServiceError(long checkpointTimeoutMillis) {
+        if (epoch.role() != EpochStatus.Role.VOTING) {
+            return findRoleError();
+        }
         if (core.maintenance().isMuted()) {
             return createUnavailableError("this validator is muted: its key has signed two units for one round");
         }
@@ -115,7 +155,11 @@ public record ServiceStatus(
                 .setMissingBlockHeight(core.missingBlockHeight())
                 .setMillisSinceCheckpoint(core.millisSinceCheckpoint())
                 .addAllNewestRounds(core.newestRounds())
-                .addAllMutedValidators(core.mutedValidators())
+                .addAllMutedValidators(listMutedMembers())
+                .setEpoch(getCommittee().epoch())
+                .setProtocolVersion(getCommittee().protocolVersion())
+                .addAllMembers(Lists.transform(getCommittee().members(), Member::memberIndex))
+                .setRole(ValidatorStatus.Role.valueOf(epoch.role().name()))
                 .setRetainedUnitCount(core.retainedUnitCount())
                 .setPendingBytes(core.pendingBytes())
                 .setFetchRequestCount(core.fetchRequestCount())

@@ -74,7 +74,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         this.context = context;
         this.session = session;
         this.responses = responses;
-        chain = new EnvelopeChain(context.genesis().parameters());
+        chain = new EnvelopeChain(context.getCommittee().parameters());
     }
 
     void startCall() {
@@ -240,7 +240,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
 
     private @Nullable ApiError findCallError(Envelope envelope, @Nullable ApiError statusError) {
         try {
-            envelope.checkLimits(context.genesis().parameters(), Committee.FIRST_PROTOCOL_VERSION);
+            Committee committee = context.getCommittee();
+            envelope.checkLimits(committee.parameters(), committee.protocolVersion());
         } catch (MalformedException exception) {
             return createMalformedError(exception);
         }
@@ -259,7 +260,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
             return session.createRevokedError();
         }
         long sequenceSpan = envelope.getEndSequence() - gateway.lowestOpenSequence();
-        return sequenceSpan > context.genesis().parameters().sequenceWindow()
+        return sequenceSpan > context.getCommittee().parameters().sequenceWindow()
                 ? createGapError(ErrorCode.BEYOND_WINDOW, envelope)
                 : null;
     }
@@ -350,8 +351,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
                 context.clients().getClient(envelope.getClientId()).lowestOpenSequence();
         String cause = code == ErrorCode.OUT_OF_ORDER
                 ? "was ordered before a lower sequence number"
-                : "exceeds sequenceWindow=" + context.genesis().parameters().sequenceWindow()
-                        + " or the limit on sequence gaps";
+                : "exceeds sequenceWindow="
+                        + context.getCommittee().parameters().sequenceWindow() + " or the limit on sequence gaps";
         return ApiError.newBuilder()
                 .setCode(code)
                 .setMessage("envelope at firstSequence=" + envelope.getFirstSequence() + " " + cause

@@ -1,13 +1,16 @@
 package org.nauset.validator.config;
 
+import com.google.common.collect.Lists;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.util.List;
 import java.util.function.Function;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.SecretKeyFile;
@@ -18,27 +21,44 @@ import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
 
 /** The paths of a validator's secret keys. */
-record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpointShareFile, Path tlsIdentityFile) {
+record CredentialFiles(
+        Path validatorKeyFile,
+        Path beaconShareFile,
+        Path checkpointShareFile,
+        Path tlsIdentityFile,
+        Path epochKeyDirectory) {
     static CredentialFiles read(ConfigFile config, Path dataDirectory) {
         return new CredentialFiles(
                 getKeyPath(config, "validator_key_file", "keys/validator.key", dataDirectory),
                 getKeyPath(config, "beacon_share_file", "keys/beacon-share.key", dataDirectory),
                 getKeyPath(config, "checkpoint_share_file", "keys/checkpoint-share.key", dataDirectory),
-                getKeyPath(config, "tls_identity_file", "keys/tls.pem", dataDirectory));
+                getKeyPath(config, "tls_identity_file", "keys/tls.pem", dataDirectory),
+                getKeyPath(config, "epoch_key_directory", "keys/epochs", dataDirectory));
     }
 
     ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex) {
-        for (Path file : List.of(validatorKeyFile, beaconShareFile, checkpointShareFile, tlsIdentityFile)) {
-            TextFiles.findPermissionError(file).ifPresent(error -> {
-                throw new ConfigException(file, error);
-            });
+        SigningKey validatorKey = readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
+        Bytes publicKey = Bytes.wrap(validatorKey.getPublicKey());
+        int genesisIndex = Lists.transform(genesis.members(), GenesisMember::validatorPublicKey)
+                .indexOf(publicKey);
+        if (genesisIndex >= 0 && genesisIndex != validatorIndex) {
+            throw new ConfigException(
+                    validatorKeyFile,
+                    "genesis_file lists this key at index %s; expected the key for validator_index=%s"
+                            .formatted(genesisIndex, validatorIndex));
         }
-        GenesisMember member = genesis.members().get(validatorIndex);
+        // Only a validator that has received later shares or keys can do without those of the genesis.
+        boolean needsShares = genesisIndex >= 0
+                && new DirectorySecretStore(epochKeyDirectory).listNames().isEmpty();
+        boolean hasShares = validatorIndex < genesis.getValidatorCount()
+                && Files.exists(beaconShareFile)
+                && Files.exists(checkpointShareFile);
+        TlsIdentity identity = loadTlsIdentity(genesis, validatorIndex, publicKey, genesisIndex >= 0);
         return new ValidatorCredentials(
-                loadValidatorKey(genesis, validatorIndex),
-                loadShare(beaconShareFile, member.beaconSharePublicKey(), validatorIndex),
-                loadShare(checkpointShareFile, member.checkpointSharePublicKey(), validatorIndex),
-                loadTlsIdentity(genesis, validatorIndex));
+                validatorKey,
+                needsShares || hasShares ? loadShares(genesis, validatorIndex) : null,
+                identity,
+                epochKeyDirectory);
     }
 
     private static Path getKeyPath(ConfigFile config, String key, String defaultPath, Path dataDirectory) {
@@ -52,27 +72,21 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
         return path;
     }
 
-    private SigningKey loadValidatorKey(Genesis genesis, int validatorIndex) {
-        SigningKey key = readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
-        List<Bytes> publicKeys = genesis.members().stream()
-                .map(GenesisMember::validatorPublicKey)
-                .toList();
-        int keyIndex = publicKeys.indexOf(Bytes.wrap(key.getPublicKey()));
-        if (keyIndex < 0) {
-            throw new ConfigException(
-                    validatorKeyFile,
-                    "no validator in genesis_file with clusterId=%s has this key, so the genesis file or the key belongs to another cluster"
-                            .formatted(genesis.computeSigningContext().clusterId()));
-        } else if (keyIndex != validatorIndex) {
-            throw new ConfigException(
-                    validatorKeyFile,
-                    "genesis_file lists this key at index %s; expected the key for validator_index=%s"
-                            .formatted(keyIndex, validatorIndex));
-        }
-        return key;
+    private SharePair loadShares(Genesis genesis, int validatorIndex) {
+        GenesisMember member = genesis.members().get(validatorIndex);
+        return new SharePair(
+                loadShare(beaconShareFile, member.beaconSharePublicKey(), validatorIndex),
+                loadShare(checkpointShareFile, member.checkpointSharePublicKey(), validatorIndex));
+    }
+
+    private static void checkPermissions(Path file) {
+        TextFiles.findPermissionError(file).ifPresent(error -> {
+            throw new ConfigException(file, error);
+        });
     }
 
     private static SigningKey readKey(Path file, Function<byte[], SigningKey> keyDecoder) {
+        checkPermissions(file);
         try {
             return keyDecoder.apply(SecretKeyFile.read(file));
         } catch (IllegalArgumentException exception) {
@@ -80,28 +94,33 @@ record CredentialFiles(Path validatorKeyFile, Path beaconShareFile, Path checkpo
         }
     }
 
-    private static SigningKey loadShare(Path file, Bytes expectedPublicKey, int validatorIndex) {
-        SigningKey key = readKey(file, BlsKeys::createSigningKey);
-        Bytes publicKey = Bytes.wrap(key.getPublicKey());
+    private static Bytes loadShare(Path file, Bytes expectedPublicKey, int validatorIndex) {
+        Bytes publicKey = Bytes.wrap(readKey(file, BlsKeys::createSigningKey).getPublicKey());
         if (!publicKey.equals(expectedPublicKey)) {
             throw new ConfigException(
                     file,
                     "the key has publicKey=%s; the genesis file expects %s for validator_index=%s"
                             .formatted(publicKey.toHex(), expectedPublicKey.toHex(), validatorIndex));
         }
-        return key;
+        return Bytes.wrap(SecretKeyFile.read(file));
     }
 
-    private TlsIdentity loadTlsIdentity(Genesis genesis, int validatorIndex) {
+    /** The endorsement ties a key that the genesis file does not list to its cluster and index. */
+    private TlsIdentity loadTlsIdentity(Genesis genesis, int validatorIndex, Bytes publicKey, boolean isGenesisKey) {
+        checkPermissions(tlsIdentityFile);
         TlsIdentity identity = TlsIdentity.read(tlsIdentityFile);
+        SigningContext context = genesis.computeSigningContext();
         try {
-            ValidatorTrustManager.createForValidator(
-                            genesis.computeSigningContext(),
-                            validatorIndex,
-                            genesis.members().get(validatorIndex).validatorPublicKey())
+            ValidatorTrustManager.createForValidator(context, validatorIndex, publicKey)
                     .checkCertificate(identity.getCertificate());
         } catch (CertificateException exception) {
-            throw new ConfigException(tlsIdentityFile, String.valueOf(exception.getMessage()), exception);
+            throw isGenesisKey
+                    ? new ConfigException(tlsIdentityFile, String.valueOf(exception.getMessage()), exception)
+                    : new ConfigException(
+                            validatorKeyFile,
+                            "no validator in genesis_file with clusterId=%s has this key, and it has not endorsed tls_identity_file for validator_index=%s of that cluster, so the genesis file or the key belongs to another cluster"
+                                    .formatted(context.clusterId(), validatorIndex),
+                            exception);
         }
         return identity;
     }

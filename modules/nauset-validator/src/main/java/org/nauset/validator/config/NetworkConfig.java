@@ -1,24 +1,24 @@
 package org.nauset.validator.config;
 
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
+import org.nauset.protocol.genesis.Member;
 
 /**
  * The addresses on which a validator listens and which it dials.
  *
- * @param peerAddresses by validator index, the genesis address or its local override
+ * @param peerAddresses by member index, local overrides of the members' addresses
  * @param syncBytesPerSecond the rate at which blocks and snapshots are served, to all peers together
  */
 public record NetworkConfig(
         NetworkAddress peerListenAddress,
         NetworkAddress clientListenAddress,
         NetworkAddress metricsListenAddress,
-        List<NetworkAddress> peerAddresses,
+        Map<Integer, NetworkAddress> peerAddresses,
         long syncBytesPerSecond) {
 
     /** Loopback, because the monitoring endpoints are not authenticated. */
@@ -27,26 +27,26 @@ public record NetworkConfig(
     private static final long DEFAULT_SYNC_BYTES_PER_SECOND = 48L << 20;
 
     static NetworkConfig read(ConfigFile config, Genesis genesis, int validatorIndex) {
-        List<GenesisMember> members = genesis.members();
-        Map<Integer, NetworkAddress> overrides = config.getAddressTable("peer_addresses", members.size());
+        // A later member has no genesis addresses.
+        GenesisMember member =
+                validatorIndex < genesis.getValidatorCount() ? genesis.members().get(validatorIndex) : null;
+        if (member == null && !config.hasKey("peer_listen_address")) {
+            throw config.createError(
+                    "validator_index",
+                    "has value=%s; expected 0 to %s, unless genesis_file belongs to another cluster; an added member needs peer_listen_address and client_listen_address"
+                            .formatted(validatorIndex, genesis.getValidatorCount() - 1));
+        }
         return new NetworkConfig(
-                getAddress(
-                        config,
-                        "peer_listen_address",
-                        members.get(validatorIndex).peerAddress()),
-                getAddress(
-                        config,
-                        "client_listen_address",
-                        members.get(validatorIndex).clientAddress()),
+                getAddress(config, "peer_listen_address", member == null ? null : member.peerAddress()),
+                getAddress(config, "client_listen_address", member == null ? null : member.clientAddress()),
                 getAddress(config, "metrics_listen_address", DEFAULT_METRICS_LISTEN_ADDRESS),
-                IntStream.range(0, members.size())
-                        .mapToObj(index -> overrides.getOrDefault(
-                                index, NetworkAddress.parse(members.get(index).peerAddress())))
-                        .toList(),
+                config.getAddressTable("peer_addresses", Member.MAX_MEMBER_COUNT),
                 config.getLong("sync_bytes_per_second", DEFAULT_SYNC_BYTES_PER_SECOND, 1L << 20, 1L << 34));
     }
 
-    private static NetworkAddress getAddress(ConfigFile config, String key, String defaultAddress) {
-        return config.hasKey(key) ? config.getAddress(key) : NetworkAddress.parse(defaultAddress);
+    private static NetworkAddress getAddress(ConfigFile config, String key, @Nullable String defaultAddress) {
+        return defaultAddress == null || config.hasKey(key)
+                ? config.getAddress(key)
+                : NetworkAddress.parse(defaultAddress);
     }
 }

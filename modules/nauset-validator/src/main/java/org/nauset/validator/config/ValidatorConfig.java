@@ -7,17 +7,21 @@ import org.nauset.consensus.port.HighLoadTuning;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 
 /** The content of validator.toml, with the files that it names. docs/configuration.md describes every key. */
 public record ValidatorConfig(
         Genesis genesis,
         int validatorIndex,
         ValidatorCredentials credentials,
+        EpochFiles epochFiles,
         NetworkConfig network,
         StorageConfig storage,
         ThreadCounts threadCounts,
         int roundIntervalMillis,
+        boolean hasDefaultRoundInterval,
         int idleRoundIntervalMillis,
         int inputPollIntervalMillis,
         CoreTuning tuning,
@@ -30,23 +34,17 @@ public record ValidatorConfig(
     private static final int DEFAULT_INPUT_POLL_INTERVAL_MILLIS = 2;
     private static final int MAX_INPUT_POLL_INTERVAL_MILLIS = 50;
 
-    /** @throws ConfigException if a file is unreadable, a key is unknown or invalid, or a secret key is not genesis's */
+    /** @throws ConfigException if a file is unreadable, a key is unknown or invalid, or a secret key is not this validator's */
     public static ValidatorConfig read(Path file) {
         ConfigFile config = ConfigFile.read(file);
         Genesis genesis = GenesisFile.read(config.getPath("genesis_file"));
-        int validatorIndex = config.getInt("validator_index", 0, Genesis.MAX_VALIDATOR_COUNT - 1);
-        if (validatorIndex >= genesis.getValidatorCount()) {
-            throw config.createError(
-                    "validator_index",
-                    "has value=%s; expected 0 to %s, unless genesis_file belongs to another cluster"
-                            .formatted(validatorIndex, genesis.getValidatorCount() - 1));
-        }
+        int validatorIndex = config.getInt("validator_index", 0, Member.MAX_MEMBER_COUNT - 1);
         NetworkConfig network = NetworkConfig.read(config, genesis, validatorIndex);
         StorageConfig storage = StorageConfig.read(config);
         ThreadCounts threadCounts =
                 ThreadCounts.read(config, Runtime.getRuntime().availableProcessors());
         int roundIntervalMillis = config.getInt(
-                "round_interval_millis", computeDefaultRoundIntervalMillis(genesis), 1, MAX_ROUND_INTERVAL_MILLIS);
+                "round_interval_millis", CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS, 1, MAX_ROUND_INTERVAL_MILLIS);
         int idleRoundIntervalMillis = config.getInt(
                 "idle_round_interval_millis",
                 Math.max(roundIntervalMillis, CoreSettings.DEFAULT_IDLE_ROUND_INTERVAL_MILLIS),
@@ -57,15 +55,18 @@ public record ValidatorConfig(
         CoreTuning tuning = readTuning(config);
         HighLoadTuning highLoad = readHighLoadTuning(config);
         CredentialFiles credentialFiles = CredentialFiles.read(config, storage.dataDirectory());
+        EpochFiles epochFiles = EpochFiles.read(config, genesis);
         config.rejectUnknownKeys();
         return new ValidatorConfig(
                 genesis,
                 validatorIndex,
                 credentialFiles.loadCredentials(genesis, validatorIndex),
+                epochFiles,
                 network,
                 storage,
                 threadCounts,
                 roundIntervalMillis,
+                !config.hasKey("round_interval_millis"),
                 idleRoundIntervalMillis,
                 inputPollIntervalMillis,
                 tuning,
@@ -73,8 +74,10 @@ public record ValidatorConfig(
     }
 
     /** A round costs each validator CPU time in proportion to the validator count: 50 ms up to 100, 75 ms at 150. */
-    private static int computeDefaultRoundIntervalMillis(Genesis genesis) {
-        return Math.max(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS, genesis.getValidatorCount() / 2);
+    public int computeRoundIntervalMillis(Committee committee) {
+        return hasDefaultRoundInterval
+                ? Math.max(roundIntervalMillis, committee.getValidatorCount() / 2)
+                : roundIntervalMillis;
     }
 
     private static HighLoadTuning readHighLoadTuning(ConfigFile config) {

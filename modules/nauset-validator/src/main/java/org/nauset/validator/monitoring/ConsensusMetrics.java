@@ -1,51 +1,62 @@
 package org.nauset.validator.monitoring;
 
 import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.sync.MaintenanceCheck;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.validator.api.ServiceStatus;
 
 /** Progress of the consensus core, and the standing of each peer. */
 public final class ConsensusMetrics {
     private final MetricRegistry metrics;
-    private final Supplier<CoreStatus> status;
+    private final Supplier<ServiceStatus> status;
 
-    private ConsensusMetrics(MetricRegistry metrics, Supplier<CoreStatus> status) {
+    private ConsensusMetrics(MetricRegistry metrics, Supplier<ServiceStatus> status) {
         this.metrics = metrics;
         this.status = status;
     }
 
-    public static void register(
-            MetricRegistry metrics,
-            Genesis genesis,
-            int ownIndex,
-            Supplier<CoreStatus> status,
-            IntPredicate isConnected) {
+    /** Returns what registers the series of one member. */
+    public static IntConsumer register(
+            MetricRegistry metrics, int ownIndex, Supplier<ServiceStatus> status, IntPredicate isConnected) {
         ConsensusMetrics consensusMetrics = new ConsensusMetrics(metrics, status);
         consensusMetrics.registerProgress();
-        consensusMetrics.addGauge(
+        metrics.addGauge(
                 "quorum_margin",
                 "How many more validators can fail before ordering pauses; negative while it is paused.",
-                current -> countContributors(current, index -> index == ownIndex || isConnected.test(index))
-                        - genesis.getQuorumSize());
-        IntStream.range(0, genesis.getValidatorCount())
-                .filter(index -> index != ownIndex)
-                .forEach(consensusMetrics::registerPeer);
-        consensusMetrics.addGauge(
+                () -> computeQuorumMargin(status.get(), index -> index == ownIndex || isConnected.test(index)));
+        metrics.addGauge(
                 "muted",
                 "1 if this validator's keys have forked, so that its peers ignore it.",
-                current -> current.mutedValidators().contains(ownIndex) ? 1 : 0);
-        IntStream.range(0, genesis.getValidatorCount())
-                .forEach(index -> metrics.addCounter(
-                        "quorum_completions",
-                        "Rounds in which this creator's unit was the last that the quorum needed.",
-                        () -> status.get().quorumCompletionCounts().get(index),
-                        "peer",
-                        Integer.toString(index)));
+                () -> status.get().listMutedMembers().contains(ownIndex) ? 1 : 0);
+        return memberIndex -> {
+            metrics.addCounter(
+                    "quorum_completions",
+                    "Rounds of this epoch in which this creator's unit was the last that the quorum needed.",
+                    () -> consensusMetrics.computeForMember(
+                            memberIndex,
+                            (core, index) -> core.quorumCompletionCounts().get(index)),
+                    "peer",
+                    Integer.toString(memberIndex));
+            if (memberIndex != ownIndex) {
+                consensusMetrics.registerPeer(memberIndex);
+            }
+        };
+    }
+
+    /** Passes the member's committee index to value. The member may have left since the scrape began. */
+    private double computeForMember(int memberIndex, BiFunction<CoreStatus, Integer, Long> value) {
+        ServiceStatus current = status.get();
+        int committeeIndex = current.getCommittee().findCommitteeIndex(memberIndex);
+        return committeeIndex < 0
+                ? 0
+                : value.apply(current.core(), committeeIndex).doubleValue();
     }
 
     private void registerProgress() {
@@ -92,43 +103,46 @@ public final class ConsensusMetrics {
         metrics.addCounter(
                 "fetch_requests",
                 "Requests sent for missing units.",
-                () -> status.get().fetchRequestCount());
+                () -> status.get().core().fetchRequestCount());
         metrics.addCounter(
                 "verified_signatures",
                 "Gateway signatures checked in other validators' units.",
-                () -> status.get().verifiedSignatureCount());
+                () -> status.get().core().verifiedSignatureCount());
         metrics.addCounter(
                 "coin_decisions",
                 "Candidates decided with the coin.",
-                () -> status.get().coinDecisionCount());
+                () -> status.get().core().coinDecisionCount());
     }
 
     private void registerPeer(int peerIndex) {
         String[] labels = {"peer", Integer.toString(peerIndex)};
-        addGauge(
+        metrics.addGauge(
                 "peer_lag_rounds",
                 "Rounds by which the peer's newest unit trails the quorum round.",
-                current -> computeLagRounds(current, peerIndex),
+                () -> computeForMember(peerIndex, ConsensusMetrics::computeLagRounds),
                 labels);
-        addGauge(
+        metrics.addGauge(
                 "peer_muted",
                 "1 if the peer is a proven forker.",
-                current -> current.mutedValidators().contains(peerIndex) ? 1 : 0,
+                () -> status.get().listMutedMembers().contains(peerIndex) ? 1 : 0,
                 labels);
     }
 
     private void addGauge(String name, String description, ToDoubleFunction<CoreStatus> value, String... labels) {
-        metrics.addGauge(name, description, () -> value.applyAsDouble(status.get()), labels);
+        metrics.addGauge(
+                name, description, () -> value.applyAsDouble(status.get().core()), labels);
     }
 
     private static long computeLagRounds(CoreStatus status, int validatorIndex) {
         return Math.max(0, status.quorumRound() - status.newestRounds().get(validatorIndex));
     }
 
-    private static long countContributors(CoreStatus status, IntPredicate isReachable) {
-        return IntStream.range(0, status.newestRounds().size())
-                .filter(isReachable)
-                .filter(index -> computeLagRounds(status, index) <= MaintenanceCheck.MAX_SIGNER_LAG_ROUNDS)
+    private static int computeQuorumMargin(ServiceStatus status, IntPredicate isReachable) {
+        Committee committee = status.getCommittee();
+        long contributorCount = IntStream.range(0, committee.getValidatorCount())
+                .filter(index -> isReachable.test(committee.members().get(index).memberIndex()))
+                .filter(index -> computeLagRounds(status.core(), index) <= MaintenanceCheck.MAX_SIGNER_LAG_ROUNDS)
                 .count();
+        return (int) contributorCount - committee.getQuorumSize();
     }
 }

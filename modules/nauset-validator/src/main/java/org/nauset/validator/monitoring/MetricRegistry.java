@@ -48,6 +48,13 @@ public final class MetricRegistry implements AutoCloseable {
                 .register(registry);
     }
 
+    /** Removes every series that has this label. */
+    void removeSeries(String labelName, String labelValue) {
+        registry.getMeters().stream()
+                .filter(meter -> labelValue.equals(meter.getId().getTag(labelName)))
+                .forEach(registry::remove);
+    }
+
     /** Runs sampler before every scrape, never concurrently. */
     void addSampler(Runnable sampler) {
         samplers.add(sampler);

@@ -1,6 +1,7 @@
 package org.nauset.validator.monitoring;
 
 import java.util.Locale;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.api.ApiServer;
@@ -15,7 +16,8 @@ import org.nauset.validator.submission.SubmissionStatistics;
 public final class ServiceMetrics {
     private ServiceMetrics() {}
 
-    public static void register(
+    /** Returns what registers the series of one member. */
+    public static IntConsumer register(
             MetricRegistry metrics, ApiServer server, SubmissionQueue submissions, Supplier<ServiceStatus> status) {
         metrics.addGauge("client_connections", "Open client connections.", server::getConnectionCount);
         metrics.addGauge("client_streams", "Open client streams.", server::getReceiptStreamCount, "kind", "receipts");
@@ -32,9 +34,7 @@ public final class ServiceMetrics {
                     "resource",
                     kind.getLabel());
         }
-        for (int memberIndex = Account.UNAUTHENTICATED; memberIndex < server.getMemberCount(); memberIndex++) {
-            registerMember(metrics, server, memberIndex);
-        }
+        registerMember(metrics, server, Account.UNAUTHENTICATED);
         for (ErrorCode code : ErrorCode.values()) {
             if (code != ErrorCode.UNRECOGNIZED && code.getNumber() != 0) {
                 metrics.addCounter(
@@ -56,6 +56,7 @@ public final class ServiceMetrics {
                 "disk_nearly_full",
                 "1 while submissions are refused for lack of space.",
                 () -> status.get().isDiskNearlyFull() ? 1 : 0);
+        return memberIndex -> registerMember(metrics, server, memberIndex);
     }
 
     private static void registerMember(MetricRegistry metrics, ApiServer server, int memberIndex) {

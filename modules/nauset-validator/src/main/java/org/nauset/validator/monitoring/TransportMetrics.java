@@ -1,7 +1,6 @@
 package org.nauset.validator.monitoring;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.IntConsumer;
 import org.nauset.validator.peer.PeerStatistics;
 import org.nauset.validator.peer.PeerTransport;
 
@@ -9,26 +8,20 @@ import org.nauset.validator.peer.PeerTransport;
 public final class TransportMetrics {
     private TransportMetrics() {}
 
-    public static void register(MetricRegistry metrics, PeerTransport transport, int validatorCount, int ownIndex) {
-        List<PeerStatistics> allStatistics = new ArrayList<>();
-        for (int peerIndex = 0; peerIndex < validatorCount; peerIndex++) {
-            if (peerIndex != ownIndex) {
-                registerPeer(metrics, transport, peerIndex);
-                allStatistics.add(transport.getStatistics(peerIndex));
-            }
-        }
-        metrics.addCounter(
-                "peer_flushes",
-                "Writes to the sockets of all peers.",
-                () -> allStatistics.stream()
-                        .mapToLong(PeerStatistics::getFlushCount)
-                        .sum());
+    /** Returns what registers the series of one member. */
+    public static IntConsumer register(MetricRegistry metrics, PeerTransport transport, int ownIndex) {
+        metrics.addCounter("peer_flushes", "Writes to the sockets of all peers.", transport::getFlushCount);
         metrics.addGauge("peer_send_queue_bytes", "Heap retained by all send queues.", transport::getSendQueueBytes);
         metrics.addGauge("peer_inbox_bytes", "Messages that wait for the consensus thread.", transport::getInboxBytes);
         metrics.addGauge(
                 "peer_unauthenticated_connections",
                 "Accepted connections whose handshake is incomplete.",
                 transport::getUnauthenticatedConnectionCount);
+        return memberIndex -> {
+            if (memberIndex != ownIndex) {
+                registerPeer(metrics, transport, memberIndex);
+            }
+        };
     }
 
     private static void registerPeer(MetricRegistry metrics, PeerTransport transport, int peerIndex) {

@@ -23,7 +23,7 @@ record ConnectionContext(
     /** Finds the link of an authenticated peer. */
     @FunctionalInterface
     interface LinkDirectory {
-        /** Returns null for the validator's own index. */
+        /** Returns null for the validator's own index, and for a member that is no peer. */
         @Nullable
         PeerLink findLink(int peerIndex, Lane lane);
     }

@@ -19,7 +19,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     /** An evicted socket stays open until its event loop runs. With this many, accepting pauses. */
     private static final int MAX_EVICTED_COUNT = 16;
 
-    private final int maxConnectionCount;
+    private int maxConnectionCount;
     private final Duration timeout;
 
     /** The timer of each connection, oldest first. */
@@ -55,6 +55,10 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             SocketTransport.closeSocket(oldest);
             context.channel().config().setAutoRead(evictedChannels.size() < MAX_EVICTED_COUNT);
         }
+    }
+
+    synchronized void setMaxConnectionCount(int count) {
+        maxConnectionCount = count;
     }
 
     /** Exempts channel from the limit and the timeout. */

@@ -18,8 +18,8 @@ final class Inbox {
 
     private final Queue<LinkQueue> readyQueues = new ConcurrentLinkedQueue<>();
 
-    LinkQueue createQueue(int peerIndex, long maxQueuedBytes, Runnable onSpaceAvailable) {
-        return new LinkQueue(peerIndex, maxQueuedBytes, onSpaceAvailable);
+    LinkQueue createQueue(int peerIndex, Runnable onSpaceAvailable) {
+        return new LinkQueue(peerIndex, onSpaceAvailable);
     }
 
     boolean isEmpty() {
@@ -40,16 +40,15 @@ final class Inbox {
     /** The input from one link. The producer enforces the limit, by not reading while isFull. */
     final class LinkQueue {
         private final int peerIndex;
-        private final long maxQueuedBytes;
+        private volatile long maxQueuedBytes;
         private final Runnable onSpaceAvailable;
         private final Queue<QueuedMessage> messages = new ConcurrentLinkedQueue<>();
         private final AtomicLong queuedBytes = new AtomicLong();
         private final AtomicBoolean hasNewConnection = new AtomicBoolean();
         private final AtomicBoolean isReady = new AtomicBoolean();
 
-        private LinkQueue(int peerIndex, long maxQueuedBytes, Runnable onSpaceAvailable) {
+        private LinkQueue(int peerIndex, Runnable onSpaceAvailable) {
             this.peerIndex = peerIndex;
-            this.maxQueuedBytes = maxQueuedBytes;
             this.onSpaceAvailable = onSpaceAvailable;
         }
 
@@ -63,6 +62,11 @@ final class Inbox {
         void reportConnection() {
             hasNewConnection.set(true);
             markReady();
+        }
+
+        void setLimit(long byteCount) {
+            maxQueuedBytes = byteCount;
+            onSpaceAvailable.run();
         }
 
         boolean isFull() {

@@ -1,10 +1,13 @@
 package org.nauset.validator.peer;
 
+import com.google.common.collect.Lists;
+import java.util.Collections;
+import java.util.List;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Committee;
 
 /**
  * The limits of one lane to one peer, unless the name says total or surplus.
@@ -32,10 +35,12 @@ record LaneLimits(
     /** A unit, a checkpoint share, attestations, a status, fetch requests and their replies, with twofold slack. */
     private static final int FRAMES_PER_ROUND = 15;
 
-    static LaneLimits computeForLiveLane(Genesis genesis, int roundIntervalMillis) {
-        int validatorCount = genesis.getValidatorCount();
-        int maxUnitFrameBytes =
-                genesis.parameters().maxUnitBytes() + validatorCount * (REFERENCE_BYTES + Digest.SIZE_BYTES);
+    /** Admits the messages of each of committees. */
+    static LaneLimits computeForLiveLane(List<Committee> committees, int roundIntervalMillis) {
+        int validatorCount = Collections.max(Lists.transform(committees, Committee::getValidatorCount));
+        int maxUnitBytes = Collections.max(
+                Lists.transform(committees, committee -> committee.parameters().maxUnitBytes()));
+        int maxUnitFrameBytes = maxUnitBytes + validatorCount * (REFERENCE_BYTES + Digest.SIZE_BYTES);
         int maxFrameBytes = Math.max(maxUnitFrameBytes, Alert.MAX_UNIT_COUNT * REFERENCE_BYTES) + FIXED_FIELD_BYTES;
         long roundsPerSecond = Math.max(MIN_ROUNDS_PER_SECOND, 1000 / roundIntervalMillis);
         long burstBytes = Math.max(8 * MEBIBYTE, 4L * maxFrameBytes);

@@ -13,6 +13,12 @@ record LaneResources(
                 createSurplus(limits.byteRate()));
     }
 
+    /** For another set of peers. The totals and surpluses are the same for any set, and stay shared with this object. */
+    LaneResources changeLimits(LaneLimits newLimits, int peerCount) {
+        sendBudget.setQueueLimit(newLimits.maxSendQueueBytes(), peerCount);
+        return new LaneResources(lane, newLimits, sendBudget, surplusFrames, surplusBytes);
+    }
+
     RateLimit createFrameLimit() {
         return new RateLimit(createGuaranteed(limits.frameRate()), surplusFrames);
     }

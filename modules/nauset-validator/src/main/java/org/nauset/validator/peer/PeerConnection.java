@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -200,7 +201,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private void handleHello(Hello hello) {
         PeerLink link =
                 dialingLink != null ? dialingLink : context.links().findLink(getAuthenticatedIndex(), hello.lane());
-        if (link == null || link.lane != hello.lane() || !link.adoptConnection(this)) {
+        if (link == null || link.lane != hello.lane() || !link.adoptConnection(this, getCertificate())) {
             Bytes refusalFrame = link == null ? null : link.refusalFrame;
             if (refusalFrame != null && dialingLink == null) {
                 writeHello(hello.lane());
@@ -291,10 +292,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     private int getAuthenticatedIndex() {
+        return ValidatorTrustManager.getValidatorIndex(getCertificate());
+    }
+
+    private X509Certificate getCertificate() {
         SslHandler sslHandler = getChannel().pipeline().get(SslHandler.class);
         try {
-            return ValidatorTrustManager.getValidatorIndex(
-                    sslHandler.engine().getSession().getPeerCertificates()[0]);
+            return (X509Certificate) sslHandler.engine().getSession().getPeerCertificates()[0];
         } catch (SSLPeerUnverifiedException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -18,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
@@ -49,28 +48,21 @@ final class PeerConnector implements AutoCloseable {
     /** Holds the accepted connections that no link has adopted yet. */
     private final ConnectionLimiter limiter;
 
-    /** By peer index, the count of failed dials, which selects one of the addresses of its host name for both lanes. */
-    private final AtomicIntegerArray addressCursors;
-
     private volatile @Nullable Channel listener;
 
     PeerConnector(
             TransportSettings settings, ConnectionContext context, Function<String, ThreadFactory> threadFactories) {
         this.settings = settings;
         this.context = context;
-        int validatorCount = settings.genesis().getValidatorCount();
-        this.limiter = new ConnectionLimiter(computeMaxUnauthenticatedCount(validatorCount), HANDSHAKE_TIMEOUT);
-        this.addressCursors = new AtomicIntegerArray(validatorCount);
+        this.limiter = new ConnectionLimiter(SPARE_CONNECTION_COUNT, HANDSHAKE_TIMEOUT);
         this.handshakeExecutor = Executors.newSingleThreadExecutor(threadFactories.apply("handshake"));
         this.resolverExecutor = Executors.newCachedThreadPool(threadFactories.apply("resolver"));
         this.tls = new PeerTls(
-                settings.tlsIdentity(),
-                ValidatorTrustManager.createForAnyValidator(
-                        settings.signingContext(),
-                        index -> index < settings.genesis().getValidatorCount()
-                                ? List.of(
-                                        settings.genesis().members().get(index).validatorPublicKey())
-                                : List.of()),
+                settings.keyManager(),
+                ValidatorTrustManager.createForAnyValidator(settings.signingContext(), index -> {
+                    PeerLink link = context.links().findLink(index, Lane.LIVE);
+                    return link == null ? List.of() : link.endpoint.getValidatorKeys();
+                }),
                 handshakeExecutor);
         this.eventLoops = SocketTransport.createEventLoops(settings.threadCount(), threadFactories.apply("peer"));
     }
@@ -94,25 +86,25 @@ final class PeerConnector implements AutoCloseable {
     /** Starts an attempt, which ends in the link's adoptConnection or handleConnectionClosed. */
     PeerConnection dialPeer(PeerLink link) {
         PeerConnection connection = new PeerConnection(context, link, () -> {});
-        NetworkAddress address = getPeerAddress(link.peerIndex);
+        List<NetworkAddress> addresses = link.endpoint.listAddresses();
+        int cursor = link.endpoint.addressCursor.get();
+        NetworkAddress address = addresses.get(Math.floorMod(cursor, addresses.size()));
+        Runnable onFailure = () -> link.endpoint.addressCursor.compareAndSet(cursor, cursor + 1);
         resolverExecutor.execute(() -> {
             try {
                 InetAddress[] hostAddresses = InetAddress.getAllByName(address.host());
-                int cursor = addressCursors.get(link.peerIndex);
-                connectChannel(
-                        connection,
-                        new InetSocketAddress(
-                                hostAddresses[Math.floorMod(cursor, hostAddresses.length)], address.port()),
-                        () -> addressCursors.compareAndSet(link.peerIndex, cursor, cursor + 1));
+                InetAddress hostAddress = hostAddresses[Math.floorMod(cursor / addresses.size(), hostAddresses.length)];
+                connectChannel(connection, new InetSocketAddress(hostAddress, address.port()), onFailure);
             } catch (UnknownHostException exception) {
+                onFailure.run();
                 connection.reportClosed("cannot resolve host=" + address.host());
             }
         });
         return connection;
     }
 
-    NetworkAddress getPeerAddress(int peerIndex) {
-        return settings.peerAddresses().get(peerIndex);
+    void setValidatorCount(int validatorCount) {
+        limiter.setMaxConnectionCount(computeMaxUnauthenticatedCount(validatorCount));
     }
 
     void scheduleTask(Runnable task, long delayMillis) {

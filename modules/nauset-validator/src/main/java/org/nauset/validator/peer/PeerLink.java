@@ -1,5 +1,8 @@
 package org.nauset.validator.peer;
 
+import com.google.common.base.Joiner;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,8 +31,8 @@ final class PeerLink {
     private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Longer than the core waits for a reply. */
     private static final long REPLY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(60);
-    /** Holds any bulk request. */
-    private static final int MAX_UNSOLICITED_BULK_FRAME_BYTES = 4096;
+    /** Holds any bulk request, and a dealing for the largest committee. */
+    private static final int MAX_UNSOLICITED_BULK_FRAME_BYTES = 68 << 10;
     /** A faulty peer can cause at most one warning per link in this time. */
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -37,23 +40,27 @@ final class PeerLink {
     final Lane lane;
     final SendQueue sendQueue;
     final Inbox.LinkQueue inboxQueue;
-    final RateLimit frameLimit;
-    final RateLimit byteLimit;
+    final PeerEndpoint endpoint;
     final PeerStatistics statistics;
     final LongAdder receivedBytes = new LongAdder();
+
+    volatile RateLimit frameLimit;
+    volatile RateLimit byteLimit;
 
     /** What a connection that this link does not adopt is sent: the fork proof, once the peer is muted. */
     volatile @Nullable Bytes refusalFrame;
 
     private final PeerConnector connector;
     private final boolean isLowerIndex;
-    private final int maxFrameBytes;
 
+    private volatile int maxFrameBytes;
     private volatile @Nullable PeerConnection connection;
     private volatile PeerVersion peerVersion = PeerVersion.V1;
     private volatile long replyDeadlineNanos = System.nanoTime();
     private volatile long pausedUntilNanos = System.nanoTime();
     private @Nullable PeerConnection dialedConnection;
+    private @Nullable X509Certificate certificate;
+    private int keyRank = PeerEndpoint.UNTRUSTED_RANK;
     private long connectedNanos;
     private long nextWarningNanos = System.nanoTime();
     private long backoffMillis = MIN_REDIAL_DELAY_MILLIS;
@@ -68,21 +75,28 @@ final class PeerLink {
 
     PeerLink(
             int ownIndex,
-            int peerIndex,
+            PeerEndpoint endpoint,
             LaneResources resources,
             Inbox inbox,
             PeerStatistics statistics,
             PeerConnector connector) {
-        this.peerIndex = peerIndex;
+        this.endpoint = endpoint;
+        this.peerIndex = endpoint.memberIndex;
         this.lane = resources.lane();
         this.sendQueue = new SendQueue(resources.sendBudget());
-        this.inboxQueue = inbox.createQueue(peerIndex, resources.limits().maxInboxBytes(), this::requestReadUpdate);
-        this.frameLimit = resources.createFrameLimit();
-        this.byteLimit = resources.createByteLimit();
+        this.inboxQueue = inbox.createQueue(peerIndex, this::requestReadUpdate);
+
         this.statistics = statistics;
         this.connector = connector;
         this.isLowerIndex = ownIndex < peerIndex;
-        this.maxFrameBytes = resources.limits().maxFrameBytes();
+        applyLimits(resources);
+    }
+
+    void applyLimits(LaneResources resources) {
+        frameLimit = resources.createFrameLimit();
+        byteLimit = resources.createByteLimit();
+        maxFrameBytes = resources.limits().maxFrameBytes();
+        inboxQueue.setLimit(resources.limits().maxInboxBytes());
     }
 
     @Nullable
@@ -109,14 +123,18 @@ final class PeerLink {
         return true;
     }
 
-    /** Admits large frames on the bulk lane for a while; otherwise every peer could claim one at any time. */
+    /** Admits large frames for a while; otherwise every peer could claim one at any time. */
     void expectReply() {
         replyDeadlineNanos = System.nanoTime() + REPLY_WINDOW_NANOS;
     }
 
     int getMaxFrameBytes() {
-        boolean isSolicited = lane == Lane.LIVE || replyDeadlineNanos - System.nanoTime() > 0;
-        return isSolicited ? maxFrameBytes : MAX_UNSOLICITED_BULK_FRAME_BYTES;
+        boolean isSolicited = replyDeadlineNanos - System.nanoTime() > 0;
+        return switch (lane) {
+            // An epoch proof holds two control records, each of which fits a unit.
+            case LIVE -> isSolicited ? 2 * maxFrameBytes : maxFrameBytes;
+            case BULK -> isSolicited ? maxFrameBytes : MAX_UNSOLICITED_BULK_FRAME_BYTES;
+        };
     }
 
     /** Stops reading for pauseNanos, also from a later connection. */
@@ -144,12 +162,37 @@ final class PeerLink {
         }
     }
 
+    /** Dials beside the current connection, which the new one replaces. */
+    synchronized void renewConnection() {
+        if (!isClosed && connection != null && dialedConnection == null) {
+            dialedConnection = connector.dialPeer(this);
+        }
+    }
+
+    /** Call it after the peer's keys have changed. */
+    synchronized void recheckCertificate() {
+        if (connection != null) {
+            setKeyRank(endpoint.computeKeyRank(Objects.requireNonNull(certificate)));
+            closeIfKeyIsReplaced();
+        }
+    }
+
+    synchronized void closeIfKeyIsReplaced() {
+        if (connection != null && isReplacedKey(keyRank)) {
+            connection.closeConnection("the validator key was replaced");
+        }
+    }
+
     /** Returns whether candidate, whose peer is authenticated, becomes the connection of this link. */
-    synchronized boolean adoptConnection(PeerConnection candidate) {
+    synchronized boolean adoptConnection(PeerConnection candidate, X509Certificate candidateCertificate) {
+        // The keys may have changed since the handshake, and a resumed session has skipped the trust manager.
+        int candidateRank = endpoint.computeKeyRank(candidateCertificate);
         PeerConnection previous = connection;
         long nowNanos = System.nanoTime();
-        boolean isSimultaneousDial = previous != null && nowNanos - connectedNanos < SIMULTANEOUS_DIAL_NANOS;
+        boolean isSimultaneousDial =
+                previous != null && candidateRank == keyRank && nowNanos - connectedNanos < SIMULTANEOUS_DIAL_NANOS;
         if (isClosed
+                || isReplacedKey(candidateRank)
                 || (candidate.isDialed() && candidate != dialedConnection)
                 || (previous != null && isSimultaneousDial && isPreferred(previous) && !isPreferred(candidate))) {
             return false;
@@ -162,6 +205,8 @@ final class PeerLink {
         }
         peerVersion = candidate.getPeerVersion();
         connection = candidate;
+        certificate = candidateCertificate;
+        setKeyRank(candidateRank);
         connectedNanos = nowNanos;
         dialFailureCount = 0;
         if (previous != null) {
@@ -180,6 +225,7 @@ final class PeerLink {
     synchronized void handleConnectionClosed(PeerConnection closed, String reason) {
         if (closed == connection) {
             connection = null;
+            setKeyRank(PeerEndpoint.UNTRUSTED_RANK);
             if (System.nanoTime() - connectedNanos > STABLE_CONNECTION_NANOS) {
                 backoffMillis = MIN_REDIAL_DELAY_MILLIS;
                 if (lane == Lane.LIVE && !isClosed) {
@@ -208,7 +254,11 @@ final class PeerLink {
         }
     }
 
-    /** Closes the link permanently. */
+    synchronized void reopenLink() {
+        isClosed = false;
+        refusalFrame = null;
+    }
+
     synchronized void closeLink(String reason) {
         isClosed = true;
         sendQueue.clearFrames();
@@ -233,10 +283,21 @@ final class PeerLink {
                 .log(
                         "Cannot connect to peerIndex={} at address={} on lane={}, failureCount={}: {}",
                         peerIndex,
-                        connector.getPeerAddress(peerIndex),
+                        Joiner.on(" or ").join(endpoint.listAddresses()),
                         lane,
                         dialFailureCount,
                         reason);
+    }
+
+    private void setKeyRank(int rank) {
+        keyRank = rank;
+        if (lane == Lane.LIVE) {
+            endpoint.liveKeyRank = rank;
+        }
+    }
+
+    private boolean isReplacedKey(int rank) {
+        return rank == PeerEndpoint.UNTRUSTED_RANK || rank > endpoint.liveKeyRank;
     }
 
     private boolean isPreferred(PeerConnection candidate) {

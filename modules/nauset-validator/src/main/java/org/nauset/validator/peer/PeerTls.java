@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.nauset.consensus.message.PeerVersion;
-import org.nauset.protocol.tls.TlsIdentity;
 
 /** Creates the handlers for mutual TLS 1.3 between validators. Thread-safe. */
 final class PeerTls {
@@ -25,11 +25,10 @@ final class PeerTls {
     private final Executor handshakeExecutor;
 
     /** @param handshakeExecutor runs the public-key operations, which would delay units on an event loop */
-    PeerTls(TlsIdentity identity, X509ExtendedTrustManager trustManager, Executor handshakeExecutor) {
-        this.serverContext = buildContext(
-                SslContextBuilder.forServer(identity.createKeyManager()).clientAuth(ClientAuth.REQUIRE), trustManager);
-        this.clientContext =
-                buildContext(SslContextBuilder.forClient().keyManager(identity.createKeyManager()), trustManager);
+    PeerTls(X509ExtendedKeyManager keyManager, X509ExtendedTrustManager trustManager, Executor handshakeExecutor) {
+        this.serverContext =
+                buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), trustManager);
+        this.clientContext = buildContext(SslContextBuilder.forClient().keyManager(keyManager), trustManager);
         this.handshakeExecutor = handshakeExecutor;
     }
 

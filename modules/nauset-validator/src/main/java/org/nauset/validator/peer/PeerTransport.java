@@ -1,43 +1,58 @@
 package org.nauset.validator.peer;
 
+import com.google.common.collect.ImmutableMap;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
-import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.port.MemberNetwork;
+import org.nauset.consensus.port.PeerSet;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
- * The links to all other validators. The {@link PeerNetwork} methods, flushFrames and pollInputs belong to the consensus
+ * The links to all other validators, by member index. The {@link MemberNetwork} methods, flushFrames and pollInputs belong to the consensus
  * thread; the others are thread-safe. Nothing is sent before flushFrames, so one step of the consensus thread costs one
  * hand-off per event loop and one write per peer.
  */
-public final class PeerTransport implements PeerNetwork, AutoCloseable {
-    private final int ownIndex;
-    private final Map<Lane, LaneResources> laneResources = new EnumMap<>(Lane.class);
-    /** By lane and peer index. The own index is absent. */
-    private final Map<Lane, Map<Integer, PeerLink>> links = new EnumMap<>(Lane.class);
-
+public final class PeerTransport implements MemberNetwork, AutoCloseable {
+    private final TransportSettings settings;
+    private final Map<Lane, LaneResources> laneResources = new ConcurrentHashMap<>();
+    private final Map<Integer, PeerStatistics> statistics = new ConcurrentHashMap<>();
     private final Inbox liveInbox = new Inbox();
     private final Inbox bulkInbox = new Inbox();
     private final Set<PeerLink> unflushedLinks = new LinkedHashSet<>();
     private final TokenBucket syncLimit;
     private final PeerConnector connector;
+
+    /** By member index, without the own one. Each validator writes to its successors first, so that no peer is the last recipient of every broadcast. */
+    private volatile ImmutableMap<Integer, LinkPair> peers = ImmutableMap.of();
+
+    private volatile boolean isRunning;
+
+    private record LinkPair(PeerLink live, PeerLink bulk) {
+        PeerLink getLink(Lane lane) {
+            return lane == Lane.LIVE ? live : bulk;
+        }
+
+        Stream<PeerLink> streamLinks() {
+            return Stream.of(live, bulk);
+        }
+    }
 
     /**
      * @param frameVerifier runs on an event loop, and throws to reject a frame
@@ -51,7 +66,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
             Function<String, ThreadFactory> threadFactories,
             Runnable onInput,
             Consumer<Throwable> onFailure) {
-        ownIndex = settings.validatorIndex();
+        this.settings = settings;
         syncLimit =
                 new TokenBucket(settings.syncBytesPerSecond(), 2L * PeerMessage.SYNC_REPLY_BYTES, System.nanoTime());
         connector = new PeerConnector(
@@ -59,15 +74,6 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                 new ConnectionContext(
                         settings.signingContext().clusterId(), this::findLink, frameVerifier, onInput, onFailure),
                 threadFactories);
-        int validatorCount = settings.genesis().getValidatorCount();
-        List<PeerStatistics> statistics =
-                Stream.generate(PeerStatistics::new).limit(validatorCount).toList();
-        addLane(
-                Lane.LIVE,
-                LaneLimits.computeForLiveLane(settings.genesis(), settings.roundIntervalMillis()),
-                liveInbox,
-                statistics);
-        addLane(Lane.BULK, LaneLimits.computeForBulkLane(), bulkInbox, statistics);
     }
 
     /** Each link has at most a connection and a dial. */
@@ -85,47 +91,92 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     public void start() {
         connector.listenForPeers();
         connector.scheduleTicks(this::handleTick, PeerConnection.TICK_MILLIS);
-        getLinks(Lane.LIVE).values().forEach(PeerLink::dialPeer);
+        isRunning = true;
+        dialPeers();
+    }
+
+    @Override
+    public void setPeers(PeerSet peerSet) {
+        int ownIndex = settings.validatorIndex();
+        List<PeerSet.Peer> others = peerSet.peers().stream()
+                .filter(peer -> peer.memberIndex() != ownIndex)
+                .sorted(Comparator.comparing(peer -> peer.memberIndex() < ownIndex))
+                .toList();
+        connector.setValidatorCount(others.size() + 1);
+        setLimits(
+                Lane.LIVE,
+                LaneLimits.computeForLiveLane(peerSet.committees(), settings.roundIntervalMillis()),
+                others.size());
+        setLimits(Lane.BULK, LaneLimits.computeForBulkLane(), others.size());
+        Map<Integer, LinkPair> removedPeers = new HashMap<>(peers);
+        ImmutableMap.Builder<Integer, LinkPair> newPeers = ImmutableMap.builder();
+        for (PeerSet.Peer peer : others) {
+            LinkPair links = removedPeers.remove(peer.memberIndex());
+            newPeers.put(peer.memberIndex(), links == null ? createLinks(peer) : updateLinks(links, peer));
+        }
+        peers = newPeers.buildOrThrow();
+        removedPeers.values().stream()
+                .flatMap(LinkPair::streamLinks)
+                .forEach(link -> link.closeLink("the peer is no member"));
+        dialPeers();
+    }
+
+    /** Shows every peer the current own certificate, without a gap in the connection. */
+    public void renewConnections() {
+        peers.values().forEach(links -> links.live().renewConnection());
     }
 
     @Override
     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
-        Lane lane = Lane.getForMessage(message);
-        enqueueFrame(getLink(peerIndex, lane), message.getType(), createFrame(lane, encoded));
+        LinkPair links = peers.get(peerIndex);
+        if (links != null) {
+            enqueueFrame(links, message.getType(), createFrame(message, encoded));
+        }
     }
 
     @Override
-    public void broadcast(PeerMessage message) {
-        Lane lane = Lane.getForMessage(message);
-        SendBudget.SharedFrame frame = createFrame(lane, message.encode());
-        for (PeerLink link : getLinks(lane).values()) {
-            enqueueFrame(link, message.getType(), frame);
+    public void multicast(BitSet memberIndexes, PeerMessage message, Bytes encoded) {
+        SendBudget.SharedFrame frame = createFrame(message, encoded);
+        for (LinkPair links : peers.values()) {
+            if (memberIndexes.get(links.live().peerIndex)) {
+                enqueueFrame(links, message.getType(), frame);
+            }
         }
     }
 
     @Override
     public PeerVersion getPeerVersion(int peerIndex) {
-        return getLink(peerIndex, Lane.LIVE).getPeerVersion();
+        PeerLink link = findLink(peerIndex, Lane.LIVE);
+        return link == null ? PeerVersion.V1 : link.getPeerVersion();
     }
 
     @Override
     public long getSendCapacityBytes(int peerIndex) {
-        PeerLink link = getLink(peerIndex, Lane.LIVE);
-        return link.getConnection() == null ? 0 : link.sendQueue.getCapacityBytes();
+        PeerLink link = findLink(peerIndex, Lane.LIVE);
+        return link == null || link.getConnection() == null ? 0 : link.sendQueue.getCapacityBytes();
     }
 
     @Override
     public long getReceivedBulkBytes(int peerIndex) {
-        return getLink(peerIndex, Lane.BULK).receivedBytes.sum();
+        PeerLink link = findLink(peerIndex, Lane.BULK);
+        return link == null ? 0 : link.receivedBytes.sum();
     }
 
     @Override
-    public void mutePeer(int peerIndex, ForkProofMessage proof) {
-        if (peerIndex != ownIndex) {
-            getLink(peerIndex, Lane.LIVE).refusalFrame = proof.encode();
-            for (Lane lane : Lane.values()) {
-                getLink(peerIndex, lane).closeLink("the peer is muted");
-            }
+    public void mutePeer(int memberIndex, Bytes refusalFrame) {
+        LinkPair links = peers.get(memberIndex);
+        if (links != null) {
+            links.live().refusalFrame = refusalFrame;
+            links.streamLinks().forEach(link -> link.closeLink("the peer is muted"));
+        }
+    }
+
+    @Override
+    public void unmutePeer(int memberIndex) {
+        LinkPair links = peers.get(memberIndex);
+        if (links != null) {
+            links.streamLinks().forEach(PeerLink::reopenLink);
+            dialPeers();
         }
     }
 
@@ -165,7 +216,14 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
 
     public PeerStatistics getStatistics(int peerIndex) {
-        return getLink(peerIndex, Lane.LIVE).statistics;
+        return statistics.computeIfAbsent(peerIndex, _ -> new PeerStatistics());
+    }
+
+    /** The writes to the sockets of all present and former peers. */
+    public long getFlushCount() {
+        return statistics.values().stream()
+                .mapToLong(PeerStatistics::getFlushCount)
+                .sum();
     }
 
     /** The heap that all send queues retain. */
@@ -186,36 +244,62 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
     @Override
     public void close() {
+        isRunning = false;
         streamLinks().forEach(link -> link.closeLink("the validator is stopping"));
         connector.close();
     }
 
-    private void addLane(Lane lane, LaneLimits limits, Inbox inbox, List<PeerStatistics> statistics) {
-        int validatorCount = statistics.size();
-        LaneResources resources = LaneResources.create(lane, limits, validatorCount - 1);
-        // Each validator writes to its successors first, so that no peer is the last recipient of every broadcast.
-        Map<Integer, PeerLink> laneLinks = new LinkedHashMap<>();
-        for (int offset = 1; offset < validatorCount; offset++) {
-            int peerIndex = (ownIndex + offset) % validatorCount;
-            laneLinks.put(
-                    peerIndex,
-                    new PeerLink(ownIndex, peerIndex, resources, inbox, statistics.get(peerIndex), connector));
+    private void setLimits(Lane lane, LaneLimits limits, int peerCount) {
+        laneResources.compute(
+                lane,
+                (_, previous) -> previous == null
+                        ? LaneResources.create(lane, limits, peerCount)
+                        : previous.changeLimits(limits, peerCount));
+    }
+
+    private LinkPair createLinks(PeerSet.Peer peer) {
+        PeerEndpoint endpoint = new PeerEndpoint(settings, peer);
+        return new LinkPair(createLink(endpoint, Lane.LIVE, liveInbox), createLink(endpoint, Lane.BULK, bulkInbox));
+    }
+
+    private PeerLink createLink(PeerEndpoint endpoint, Lane lane, Inbox inbox) {
+        return new PeerLink(
+                settings.validatorIndex(),
+                endpoint,
+                getResources(lane),
+                inbox,
+                getStatistics(endpoint.memberIndex),
+                connector);
+    }
+
+    private LinkPair updateLinks(LinkPair links, PeerSet.Peer peer) {
+        links.live().applyLimits(getResources(Lane.LIVE));
+        if (links.live().endpoint.updatePeer(peer)) {
+            links.streamLinks().forEach(PeerLink::recheckCertificate);
         }
-        laneResources.put(lane, resources);
-        links.put(lane, laneLinks);
+        return links;
     }
 
-    private SendBudget.SharedFrame createFrame(Lane lane, Bytes encoded) {
-        return Objects.requireNonNull(laneResources.get(lane)).sendBudget().createFrame(encoded);
+    private void dialPeers() {
+        if (isRunning) {
+            peers.values().forEach(links -> links.live().dialPeer());
+        }
     }
 
-    private void enqueueFrame(PeerLink link, PeerMessage.Type type, SendBudget.SharedFrame frame) {
-        if (!getPeerVersion(link.peerIndex).supportsType(type)) {
+    private SendBudget.SharedFrame createFrame(PeerMessage message, Bytes encoded) {
+        return getResources(Lane.getForMessage(message)).sendBudget().createFrame(encoded);
+    }
+
+    private void enqueueFrame(LinkPair links, PeerMessage.Type type, SendBudget.SharedFrame frame) {
+        if (!links.live().getPeerVersion().supportsType(type)) {
             return;
         }
-        if (type == PeerMessage.Type.BLOCK_REQUEST || type == PeerMessage.Type.SNAPSHOT_REQUEST) {
+        PeerLink link = type.isBulk() ? links.bulk() : links.live();
+        if (type == PeerMessage.Type.BLOCK_REQUEST
+                || type == PeerMessage.Type.SNAPSHOT_REQUEST
+                || type == PeerMessage.Type.EPOCH_PROOF_REQUEST) {
             link.expectReply();
-        } else if (type.isBulk()) {
+        } else if (type == PeerMessage.Type.BLOCK_REPLY || type == PeerMessage.Type.SNAPSHOT_REPLY) {
             // Delaying the peer's next request, rather than this reply, also limits disk reads and queued bytes.
             long pauseNanos = syncLimit.consumeTokens(frame.getContent().getLength(), System.nanoTime());
             if (pauseNanos > 0) {
@@ -232,29 +316,22 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         streamLinks().forEach(link -> {
             PeerConnection connection = link.getConnection();
             if (connection != null && connection.getEventLoop().inEventLoop()) {
+                link.closeIfKeyIsReplaced();
                 connection.handleTick();
             }
         });
     }
 
     private Stream<PeerLink> streamLinks() {
-        return links.values().stream().flatMap(laneLinks -> laneLinks.values().stream());
+        return peers.values().stream().flatMap(LinkPair::streamLinks);
     }
 
-    private Map<Integer, PeerLink> getLinks(Lane lane) {
-        return Objects.requireNonNull(links.get(lane));
+    private LaneResources getResources(Lane lane) {
+        return Objects.requireNonNull(laneResources.get(lane));
     }
 
     private @Nullable PeerLink findLink(int peerIndex, Lane lane) {
-        return getLinks(lane).get(peerIndex);
-    }
-
-    private PeerLink getLink(int peerIndex, Lane lane) {
-        PeerLink link = findLink(peerIndex, lane);
-        if (link == null) {
-            throw new IllegalArgumentException("peerIndex=%s; expected a validator index other than validatorIndex=%s"
-                    .formatted(peerIndex, ownIndex));
-        }
-        return link;
+        LinkPair links = peers.get(peerIndex);
+        return links == null ? null : links.getLink(lane);
     }
 }

@@ -13,15 +13,19 @@ final class SendBudget {
     /** The heap that a queued frame occupies besides its content. */
     static final int FRAME_OVERHEAD_BYTES = 128;
 
-    private final long maxQueueBytes;
+    private volatile long maxQueueBytes;
     private final long maxTotalBytes;
-    private final long equalShareBytes;
+    private volatile long equalShareBytes;
     private final AtomicLong totalBytes = new AtomicLong();
 
     SendBudget(long maxQueueBytes, long maxTotalBytes, int queueCount) {
-        this.maxQueueBytes = maxQueueBytes;
         this.maxTotalBytes = maxTotalBytes;
-        this.equalShareBytes = Math.min(maxQueueBytes, maxTotalBytes / queueCount);
+        setQueueLimit(maxQueueBytes, queueCount);
+    }
+
+    void setQueueLimit(long byteCount, int queueCount) {
+        maxQueueBytes = byteCount;
+        equalShareBytes = Math.min(byteCount, maxTotalBytes / queueCount);
     }
 
     /** A queue accepts a frame while it holds less than this. */

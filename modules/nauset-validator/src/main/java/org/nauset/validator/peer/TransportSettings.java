@@ -1,25 +1,23 @@
 package org.nauset.validator.peer;
 
-import java.util.List;
+import java.util.Map;
+import javax.net.ssl.X509ExtendedKeyManager;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.NetworkAddress;
-import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.tls.TlsIdentity;
 
 /**
  * The configuration of a {@link PeerTransport}.
  *
- * @param peerAddresses by validator index
+ * @param addressOverrides by member index, in place of the members' peer addresses
  * @param roundIntervalMillis scales the inbound rate limits
  * @param syncBytesPerSecond the rate at which blocks and snapshots are served, to all peers together
  */
 public record TransportSettings(
-        Genesis genesis,
         SigningContext signingContext,
         int validatorIndex,
-        TlsIdentity tlsIdentity,
+        X509ExtendedKeyManager keyManager,
         NetworkAddress listenAddress,
-        List<NetworkAddress> peerAddresses,
+        Map<Integer, NetworkAddress> addressOverrides,
         int threadCount,
         int roundIntervalMillis,
         long syncBytesPerSecond) {}

@@ -2,7 +2,7 @@ package org.nauset.validator.runtime;
 
 import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.TimeUnit;
-import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.validator.peer.PeerInputHandler;
@@ -29,7 +29,7 @@ final class ConsensusLoop implements PeerInputHandler {
         }
     }
 
-    private final ConsensusCore core;
+    private final EpochRunner runner;
     private final Clock clock;
     private final Inputs inputs;
     private final ValidatorExtensions extensions;
@@ -37,13 +37,13 @@ final class ConsensusLoop implements PeerInputHandler {
     private final Timer stepTimer;
 
     ConsensusLoop(
-            ConsensusCore core,
+            EpochRunner runner,
             Clock clock,
             Inputs inputs,
             ValidatorExtensions extensions,
             StatusPublisher publisher,
             Timer stepTimer) {
-        this.core = core;
+        this.runner = runner;
         this.clock = clock;
         this.inputs = inputs;
         this.extensions = extensions;
@@ -54,8 +54,8 @@ final class ConsensusLoop implements PeerInputHandler {
     /** Replays the store, calls onStarted, and runs steps until the validator stops. */
     void runUntilStopped(Termination termination, Runnable onStarted) {
         termination.addListener(inputs.signal()::wakeUp);
-        core.start();
-        publisher.publishStatus(core);
+        runner.start();
+        publisher.publishStatus();
         onStarted.run();
         while (!termination.isStopping()) {
             long deadlineMillis = runStep();
@@ -69,13 +69,12 @@ final class ConsensusLoop implements PeerInputHandler {
 
     @Override
     public void handlePeerConnected(int peerIndex) {
-        core.handlePeerConnected(peerIndex);
+        runner.handlePeerConnected(peerIndex);
     }
 
     @Override
     public void handleMessage(int peerIndex, VerifiedMessage message) {
-        extensions.observeMessage(peerIndex, message);
-        core.handleMessage(peerIndex, message);
+        runner.handleMessage(peerIndex, message);
     }
 
     private long runStep() {
@@ -83,9 +82,9 @@ final class ConsensusLoop implements PeerInputHandler {
         inputs.storeCallbacks().runCallbacks(MAX_STORE_CALLBACKS_PER_STEP);
         inputs.transport().pollInputs(this, MAX_LIVE_MESSAGES_PER_STEP, MAX_BULK_MESSAGES_PER_STEP);
         inputs.tasks().deliverResults();
-        long deadlineMillis = Math.min(core.runStep(), extensions.runStep());
+        long deadlineMillis = Math.min(runner.runStep(), extensions.runStep());
         inputs.transport().flushFrames();
-        publisher.publishStatus(core);
+        publisher.publishStatus();
         stepTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         return deadlineMillis;
     }

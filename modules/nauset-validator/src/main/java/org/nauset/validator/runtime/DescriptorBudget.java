@@ -3,6 +3,7 @@ package org.nauset.validator.runtime;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.validator.monitoring.MonitoringServer;
 import org.nauset.validator.peer.PeerTransport;
 import org.slf4j.Logger;
@@ -21,6 +22,9 @@ final class DescriptorBudget {
     /** Evicted client connections whose sockets are still open. */
     private static final int EVICTED_CLIENT_COUNT = 128;
 
+    /** About a tenth of the limit is kept for peers, so that the committee can grow without a restart. */
+    private static final int DESCRIPTOR_LIMIT_PER_VALIDATOR = 64;
+
     private static final int MIN_CLIENT_CONNECTION_COUNT = 64;
 
     private DescriptorBudget() {}
@@ -32,13 +36,22 @@ final class DescriptorBudget {
         int reservedCount = JVM_DESCRIPTOR_COUNT
                 + STORE_DESCRIPTOR_COUNT
                 + EVICTED_CLIENT_COUNT
-                + MonitoringServer.MAX_DESCRIPTOR_COUNT
-                + PeerTransport.computeMaxDescriptorCount(validatorCount);
-        int connectionCount = Math.clamp(descriptorLimit - reservedCount, 0, requestedCount);
+                + MonitoringServer.MAX_DESCRIPTOR_COUNT;
+        int maxValidatorCount = Math.clamp(
+                descriptorLimit / DESCRIPTOR_LIMIT_PER_VALIDATOR, validatorCount, Genesis.MAX_VALIDATOR_COUNT);
+        int connectionCount = Math.clamp(
+                descriptorLimit - reservedCount - PeerTransport.computeMaxDescriptorCount(maxValidatorCount),
+                0,
+                requestedCount);
         if (connectionCount < requestedCount) {
             String message =
                     "descriptorLimit=%s allows only clientConnectionCount=%s; raise the hard limit on open files to %s (ulimit -n, LimitNOFILE)"
-                            .formatted(descriptorLimit, connectionCount, reservedCount + requestedCount);
+                            .formatted(
+                                    descriptorLimit,
+                                    connectionCount,
+                                    reservedCount
+                                            + PeerTransport.computeMaxDescriptorCount(Genesis.MAX_VALIDATOR_COUNT)
+                                            + requestedCount);
             if (connectionCount < MIN_CLIENT_CONNECTION_COUNT) {
                 throw new ConfigException(message);
             }

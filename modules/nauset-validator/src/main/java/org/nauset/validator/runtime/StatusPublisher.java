@@ -3,40 +3,78 @@ package org.nauset.validator.runtime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.port.CoreStatus;
-import org.nauset.protocol.unit.ForkProof;
-import org.nauset.storage.LogStore;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.protocol.control.ChangeStatus;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.validator.api.EpochService;
 import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.config.ValidatorConfig;
-import org.nauset.validator.peer.PeerTransport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes the consensus thread's state visible to other threads, and logs phase changes. */
-final class StatusPublisher {
+final class StatusPublisher implements EpochService {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatusPublisher.class);
 
     private final ValidatorConfig config;
+    private final EpochRunner runner;
     private final StatusSampler sampler;
+    private final Runnable wakeUpCallback;
 
     private volatile @Nullable ServiceStatus status;
-    private volatile List<ForkProof> forkProofs = List.of();
+    private volatile @Nullable ChangeStatus changeStatus;
+    private volatile EpochForks forks = new EpochForks(0, List.of());
     private volatile long publishedNanos;
+    private volatile long nextChangeSampleNanos = System.nanoTime();
+    private BiConsumer<EpochStatus, EpochStatus> epochListener = (_, _) -> {};
 
-    StatusPublisher(ValidatorConfig config, PeerTransport transport, LogStore store) {
+    /** @param wakeUpCallback makes the consensus thread run a step */
+    StatusPublisher(ValidatorConfig config, EpochRunner runner, StatusSampler sampler, Runnable wakeUpCallback) {
         this.config = config;
-        sampler = new StatusSampler(config.genesis().getValidatorCount(), transport::isConnected, store);
+        this.runner = runner;
+        this.sampler = sampler;
+        this.wakeUpCallback = wakeUpCallback;
+    }
+
+    /** The listener gets the previous and the new status when the epoch, the role or the proposal has changed. Set it before the consensus thread starts. */
+    void setEpochListener(BiConsumer<EpochStatus, EpochStatus> listener) {
+        epochListener = listener;
     }
 
     /** Called on the consensus thread. */
-    void publishStatus(ConsensusCore core) {
+    void publishStatus() {
         ServiceStatus previous = status;
-        CoreStatus current = core.getStatus();
-        if (current.mutedValidators().size() != forkProofs.size()) {
-            forkProofs = List.copyOf(core.listForkProofs());
+        CoreStatus current = runner.getStatus();
+        EpochStatus epoch = runner.getEpochStatus();
+        if (current.mutedValidators().size() != forks.proofs().size()
+                || epoch.epoch().getNumber() != forks.epoch()) {
+            forks = new EpochForks(epoch.epoch().getNumber(), List.copyOf(runner.listForkProofs()));
         }
+        logChanges(previous, current);
+        publishedNanos = System.nanoTime();
+        boolean hasEpochChanged = previous != null && hasChanged(previous.epoch(), epoch);
+        if (hasEpochChanged || publishedNanos - nextChangeSampleNanos >= 0) {
+            nextChangeSampleNanos = publishedNanos + StatusSampler.SAMPLE_INTERVAL_NANOS;
+            changeStatus = runner.getChangeStatus();
+        }
+        status = sampler.createStatus(current, epoch, publishedNanos);
+        if (previous != null && hasEpochChanged) {
+            epochListener.accept(previous.epoch(), epoch);
+        }
+    }
+
+    private static boolean hasChanged(EpochStatus previous, EpochStatus current) {
+        return previous.epoch().getNumber() != current.epoch().getNumber()
+                || previous.role() != current.role()
+                || previous.change().counter() != current.change().counter();
+    }
+
+    private void logChanges(@Nullable ServiceStatus previous, CoreStatus current) {
         if (previous == null || previous.core().phase() != current.phase()) {
             LOGGER.info(
                     "validatorIndex={} enters phase={} at certifiedHeight={}, clusterHeight={}, lastSignedRound={}",
@@ -56,8 +94,6 @@ final class StatusPublisher {
                     current.lastSignedRound(),
                     current.quorumRound());
         }
-        publishedNanos = System.nanoTime();
-        status = sampler.createStatus(current, publishedNanos);
     }
 
     private static boolean isSigning(CoreStatus status) {
@@ -70,8 +106,26 @@ final class StatusPublisher {
         return Objects.requireNonNull(status);
     }
 
-    List<ForkProof> getForkProofs() {
-        return forkProofs;
+    @Override
+    public EpochForks getForks() {
+        return forks;
+    }
+
+    @Override
+    public EpochChain getEpochChain() {
+        return runner.getEpochChain();
+    }
+
+    @Override
+    public ChangeStatus getChangeStatus() {
+        return Objects.requireNonNull(changeStatus);
+    }
+
+    @Override
+    public void addApprovals(ControlRecord record) {
+        runner.addApprovals(record);
+        nextChangeSampleNanos = System.nanoTime();
+        wakeUpCallback.run();
     }
 
     /** The time since the consensus thread last completed a step. */

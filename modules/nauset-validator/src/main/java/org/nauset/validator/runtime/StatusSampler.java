@@ -3,9 +3,10 @@ package org.nauset.validator.runtime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.storage.LogStore;
 import org.nauset.validator.api.ServiceStatus;
 
@@ -13,27 +14,27 @@ import org.nauset.validator.api.ServiceStatus;
 final class StatusSampler {
     static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final int validatorCount;
     private final IntPredicate isConnected;
     private final LogStore store;
     private @Nullable ServiceStatus sample;
     private long sampledNanos;
 
-    StatusSampler(int validatorCount, IntPredicate isConnected, LogStore store) {
-        this.validatorCount = validatorCount;
+    StatusSampler(IntPredicate isConnected, LogStore store) {
         this.isConnected = isConnected;
         this.store = store;
     }
 
-    ServiceStatus createStatus(CoreStatus core, long nowNanos) {
+    ServiceStatus createStatus(CoreStatus core, EpochStatus epoch, long nowNanos) {
         if (sample == null || nowNanos - sampledNanos >= SAMPLE_INTERVAL_NANOS) {
             sampledNanos = nowNanos;
-            List<Integer> connectedPeers = IntStream.range(0, validatorCount)
+            List<Integer> connectedPeers = epoch.epoch().committee().members().stream()
+                    .mapToInt(Member::memberIndex)
                     .filter(isConnected)
                     .boxed()
                     .toList();
             sample = new ServiceStatus(
                     core,
+                    epoch,
                     connectedPeers,
                     store.getUsedBytes(),
                     store.getFreeDiskBytes(),
@@ -42,6 +43,7 @@ final class StatusSampler {
         }
         return new ServiceStatus(
                 core,
+                epoch,
                 sample.connectedPeers(),
                 sample.storedBytes(),
                 sample.freeDiskBytes(),

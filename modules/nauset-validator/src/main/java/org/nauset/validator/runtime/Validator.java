@@ -105,7 +105,7 @@ public final class Validator implements AutoCloseable {
             LOGGER.info(
                     "validatorIndex={} of validatorCount={} listens on peerAddress={}, clientAddress={}, metricsAddress={}",
                     config.validatorIndex(),
-                    config.genesis().getValidatorCount(),
+                    publisher.getStatus().getCommittee().getValidatorCount(),
                     config.network().peerListenAddress(),
                     config.network().clientListenAddress(),
                     config.network().metricsListenAddress());

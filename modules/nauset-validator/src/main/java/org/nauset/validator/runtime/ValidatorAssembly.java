@@ -4,23 +4,28 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.ConsensusCore;
-import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
-import org.nauset.consensus.crypto.ValidatorKeys;
-import org.nauset.consensus.ledger.Ledger;
-import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.crypto.SignatureSchemes;
+import org.nauset.consensus.epoch.EpochRunner;
+import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.port.Clock;
-import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
-import org.nauset.consensus.port.ParentOverride;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
@@ -30,10 +35,13 @@ import org.nauset.validator.api.ApiContext;
 import org.nauset.validator.api.ApiLimits;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
+import org.nauset.validator.api.EpochService;
+import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
 import org.nauset.validator.monitoring.ConsensusMetrics;
+import org.nauset.validator.monitoring.EpochMetrics;
 import org.nauset.validator.monitoring.LatencyHistograms;
 import org.nauset.validator.monitoring.MetricRegistry;
 import org.nauset.validator.monitoring.MonitoringServer;
@@ -45,9 +53,12 @@ import org.nauset.validator.peer.PeerTransport;
 import org.nauset.validator.peer.SocketTransport;
 import org.nauset.validator.peer.TransportSettings;
 import org.nauset.validator.submission.SubmissionQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates, connects and starts the parts of a validator. Everything that needs closing goes on the resource stack. */
 final class ValidatorAssembly {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ValidatorAssembly.class);
     private static final Duration CONSENSUS_STOP_TIMEOUT = Duration.ofSeconds(5);
 
     private final ValidatorConfig config;
@@ -55,13 +66,20 @@ final class ValidatorAssembly {
     private final Termination termination;
     private final ResourceStack resources;
     private final ThreadPools threadPools;
-    private final ClusterContext cluster;
+    private final SignatureSchemes schemes = new NativeSignatureSchemes();
+    private final SigningContext signingContext;
+    private final SecretStore secretStore;
+    private final EpochSecrets secrets;
+    private final OwnCertificate certificate;
     private final Clock clock = new SystemClock();
     private final WakeUpSignal signal;
     private final MetricRegistry metrics = new MetricRegistry();
     private final LatencyHistograms histograms = LatencyHistograms.register(metrics);
     /** Set before the consensus thread starts. The server needs the core's registry, so it is created after the core. */
     private @Nullable ApiServer apiServer;
+
+    /** Set before the transport starts. */
+    private @Nullable EpochRunner epochRunner;
 
     ValidatorAssembly(
             ValidatorConfig config, ValidatorExtensions extensions, Termination termination, ResourceStack resources) {
@@ -71,7 +89,11 @@ final class ValidatorAssembly {
         this.resources = resources;
         signal = new WakeUpSignal(TimeUnit.MILLISECONDS.toNanos(config.inputPollIntervalMillis()));
         threadPools = new ThreadPools(termination::reportFailure);
-        cluster = new ClusterContext(config.genesis(), new NativeSignatureSchemes());
+        signingContext = config.genesis().computeSigningContext();
+        ValidatorCredentials credentials = config.credentials();
+        secretStore = new DirectorySecretStore(credentials.epochKeyDirectory());
+        secrets = new EpochSecrets(secretStore, schemes, credentials.validatorKey(), credentials.genesisShares());
+        certificate = new OwnCertificate(config, signingContext, secrets);
     }
 
     /** Returns once the log is replayed and all ports are open. */
@@ -88,47 +110,62 @@ final class ValidatorAssembly {
                 clock,
                 signal::wakeUp,
                 millis -> histograms.finality().record(millis, TimeUnit.MILLISECONDS));
-        StageTimer stageTimer = new StageTimer(transport, clock, config.validatorIndex(), histograms);
-        CorePorts ports = extensions.decoratePorts(new CorePorts(
+        EpochRunner runner = createRunner(new RunnerPorts(
                 clock,
                 new TimedTaskRunner(
                         tasks,
                         nanos -> submissions.recordVerificationWork(
                                 nanos / config.threadCounts().verificationThreadCount())),
-                stageTimer,
+                transport,
                 store,
+                secretStore,
                 submissions,
-                block -> {
-                    Objects.requireNonNull(apiServer).handleCertifiedBlock(block);
-                    stageTimer.handleCertifiedBlock(block);
-                },
-                ParentOverride.NONE));
-        ConsensusCore core = createCore(ports);
-        StatusPublisher publisher = new StatusPublisher(config, transport, store);
+                block -> Objects.requireNonNull(apiServer).handleCertifiedBlock(block),
+                (cluster, committeeIndex) -> {
+                    submissions.setCommittee(cluster.getCommittee());
+                    extensions.handleEpochStart(cluster);
+                    return new TimedCoreDecorator(extensions, committeeIndex, histograms);
+                }));
+        StatusPublisher publisher =
+                new StatusPublisher(config, runner, new StatusSampler(transport::isConnected, store), signal::wakeUp);
         ApiServer server = createApiServer(new ApiContext(
                 config.genesis(),
-                cluster.getSigningContext(),
+                signingContext,
                 config.validatorIndex(),
                 submissions,
-                ClientDirectory.fromRegistry(core.getClientRegistry()),
-                ports.store().getArchive(),
+                ClientDirectory.fromRegistry(runner.getClientRegistry()),
+                store.getArchive(),
                 publisher::getStatus,
-                publisher::getForkProofs,
+                publisher,
                 termination::reportFailure));
+        publisher.setEpochListener((previous, current) -> {
+            server.handleEpochChange(previous, current);
+            tasks.runTask(
+                    TaskRunner.Priority.BACKGROUND,
+                    () -> certificate.updateCertificate(runner.getEpochChain(), current.change()),
+                    hasChanged -> {
+                        if (hasChanged) {
+                            transport.renewConnections();
+                        }
+                    });
+        });
         ConsensusLoop.Inputs inputs = new ConsensusLoop.Inputs(signal, storeCallbacks, tasks, transport);
         startConsensusThread(
-                new ConsensusLoop(core, ports.clock(), inputs, extensions, publisher, histograms.consensusStep()));
+                new ConsensusLoop(runner, clock, inputs, extensions, publisher, histograms.consensusStep()));
 
+        EpochStatus epoch = publisher.getStatus().epoch();
+        certificate.updateCertificate(runner.getEpochChain(), epoch.change());
+        submitActivation(epoch, publisher);
         transport.start();
         listenForClients(server);
-        ConsensusMetrics.register(
+        EpochMetrics.register(
                 metrics,
-                config.genesis(),
-                config.validatorIndex(),
-                () -> publisher.getStatus().core(),
-                transport::isConnected);
-        TransportMetrics.register(metrics, transport, config.genesis().getValidatorCount(), config.validatorIndex());
-        ServiceMetrics.register(metrics, server, submissions, publisher::getStatus);
+                publisher::getStatus,
+                List.of(
+                        ConsensusMetrics.register(
+                                metrics, config.validatorIndex(), publisher::getStatus, transport::isConnected),
+                        TransportMetrics.register(metrics, transport, config.validatorIndex()),
+                        ServiceMetrics.register(metrics, server, submissions, publisher::getStatus)));
         StorageMetrics.register(metrics, store);
         health.markStarted(publisher);
         return publisher;
@@ -170,10 +207,9 @@ final class ValidatorAssembly {
 
     private PeerTransport createTransport() {
         TransportSettings settings = new TransportSettings(
-                config.genesis(),
-                cluster.getSigningContext(),
+                signingContext,
                 config.validatorIndex(),
-                config.credentials().tlsIdentity(),
+                certificate.getKeyManager(),
                 config.network().peerListenAddress(),
                 config.network().peerAddresses(),
                 config.threadCounts().peerThreadCount(),
@@ -181,27 +217,50 @@ final class ValidatorAssembly {
                 config.network().syncBytesPerSecond());
         return resources.addResource(new PeerTransport(
                 settings,
-                new MessageVerifier(cluster)::verifyFrame,
+                frame -> Objects.requireNonNull(epochRunner).verifyFrame(frame),
                 threadPools::createThreadFactory,
                 signal::wakeUpDeferrably,
                 termination::reportFailure));
     }
 
-    private ConsensusCore createCore(CorePorts ports) {
-        CoreSettings settings = CoreSettings.createDefaults(config.validatorIndex(), new SecureRandom().nextLong())
-                .withRoundIntervals(config.roundIntervalMillis(), config.idleRoundIntervalMillis())
-                .withTuning(config.tuning())
-                .withHighLoad(config.highLoad());
-        ValidatorCredentials credentials = config.credentials();
-        ValidatorKeys keys = new ValidatorKeys(
-                credentials.validatorKey(), credentials.beaconShareKey(), credentials.checkpointShareKey());
-        return new ConsensusCore(
-                cluster,
-                extensions.decorateSettings(settings),
-                extensions.decorateKeys(keys),
-                ports,
-                new Ledger(cluster),
-                _ -> null);
+    private EpochRunner createRunner(RunnerPorts ports) {
+        try {
+            epochRunner = new EpochRunner(
+                    config.genesis(),
+                    schemes,
+                    this::createCoreSettings,
+                    secrets,
+                    config.epochFiles().importedProofs(),
+                    ports);
+        } catch (MalformedException exception) {
+            throw new ConfigException(
+                    config.credentials().epochKeyDirectory(), String.valueOf(exception.getMessage()), exception);
+        }
+        return epochRunner;
+    }
+
+    private CoreSettings createCoreSettings(Committee committee) {
+        int roundIntervalMillis = config.computeRoundIntervalMillis(committee);
+        return extensions.decorateSettings(
+                CoreSettings.createDefaults(config.validatorIndex(), new SecureRandom().nextLong())
+                        .withRoundIntervals(
+                                roundIntervalMillis, Math.max(roundIntervalMillis, config.idleRoundIntervalMillis()))
+                        .withTuning(config.tuning())
+                        .withHighLoad(config.highLoad()));
+    }
+
+    /** The activation applies only until the cluster has ordered its first control record. */
+    private void submitActivation(EpochStatus status, EpochService epochs) {
+        StartRecord activation = config.epochFiles().activation();
+        if (activation != null
+                && status.epoch().getNumber() == 0
+                && status.change().isApplicable(activation)) {
+            try {
+                epochs.addApprovals(activation);
+            } catch (MalformedException exception) {
+                LOGGER.warn("Ignoring activation_file: {}", exception.getMessage());
+            }
+        }
     }
 
     private ApiServer createApiServer(ApiContext context) {
@@ -211,12 +270,13 @@ final class ValidatorAssembly {
         apiServer = new ApiServer(
                 context,
                 config.network().clientListenAddress().resolveAddress(),
-                config.credentials().tlsIdentity(),
+                certificate.getKeyManager(),
                 eventLoops,
                 SocketTransport.getServerChannelType(),
                 extensions.getInterceptors(),
                 ApiLimits.createDefaults(DescriptorBudget.computeMaxClientConnectionCount(
-                        config.genesis().getValidatorCount(), ApiLimits.DEFAULT_MAX_CONNECTION_COUNT)));
+                        context.epochs().getEpochChain().getNewest().committee().getValidatorCount(),
+                        ApiLimits.DEFAULT_MAX_CONNECTION_COUNT)));
         return resources.addResource(apiServer);
     }
 

@@ -2,14 +2,13 @@ package org.nauset.validator.runtime;
 
 import io.grpc.ServerInterceptor;
 import java.util.List;
-import org.nauset.consensus.crypto.ValidatorKeys;
-import org.nauset.consensus.message.VerifiedMessage;
-import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.storage.disk.Disk;
 
-/** Hooks for fault injection. Each decorator is called once, while the validator starts; the defaults change nothing. */
-public interface ValidatorExtensions {
+/** Hooks for fault injection. The core is decorated in each epoch in which the validator votes; the defaults change nothing. */
+public interface ValidatorExtensions extends CoreDecorator {
     /** What production uses. */
     ValidatorExtensions NONE = new ValidatorExtensions() {};
 
@@ -22,21 +21,13 @@ public interface ValidatorExtensions {
         return settings;
     }
 
-    default ValidatorKeys decorateKeys(ValidatorKeys keys) {
-        return keys;
-    }
-
-    default CorePorts decoratePorts(CorePorts ports) {
-        return ports;
-    }
-
-    /** Runs on the consensus thread, before the core handles message. */
-    default void observeMessage(int peerIndex, VerifiedMessage message) {}
+    /** Runs on the consensus thread, before the core of an epoch is decorated. */
+    default void handleEpochStart(ClusterContext cluster) {}
 
     /**
      * Runs on the consensus thread, after each step of the core and before the network is flushed.
      *
-     * @return the monotonic milliseconds, on the decorated clock, by which to call it again
+     * @return the monotonic milliseconds by which to call it again
      */
     default long runStep() {
         return Long.MAX_VALUE;

@@ -202,7 +202,7 @@ final class AccessControlTest {
         }
     }
 
-    private static ResponseRecorder<GetStatusRequest, ValidatorStatus> requestStatus(NausetStub stub) {
+    static ResponseRecorder<GetStatusRequest, ValidatorStatus> requestStatus(NausetStub stub) {
         return startCall(stub::getStatus, GetStatusRequest.getDefaultInstance());
     }
 

@@ -29,9 +29,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.Polling;
 import org.nauset.protocol.api.AuthenticationToken;
@@ -39,6 +41,7 @@ import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -94,11 +97,12 @@ final class ApiFixture implements AutoCloseable {
     }
 
     final InMemoryLedger ledger = new InMemoryLedger(GENESIS);
+    final InMemoryEpochs epochs = new InMemoryEpochs();
     final ManualClock clock = new ManualClock();
     final SubmissionQueue queue = new SubmissionQueue(GENESIS, 0, clock, () -> {}, _ -> {});
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    final ApiContext context = new ApiContext(
-            GENESIS, SIGNING_CONTEXT, 0, queue, ledger, ledger, this::getStatus, List::of, failures::add);
+    final ApiContext context =
+            new ApiContext(GENESIS, SIGNING_CONTEXT, 0, queue, ledger, ledger, this::getStatus, epochs, failures::add);
     final ApiServer server;
     volatile CoreStatus.Phase phase = CoreStatus.Phase.ACTIVE;
     volatile long millisSinceCheckpoint;
@@ -119,7 +123,7 @@ final class ApiFixture implements AutoCloseable {
         server = new ApiServer(
                 context,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                TlsIdentity.generate(SIGNING_CONTEXT, 0, validatorKey),
+                TlsIdentity.generate(SIGNING_CONTEXT, 0, validatorKey).createKeyManager(),
                 eventLoops,
                 NioServerSocketChannel.class,
                 List.of(),
@@ -215,6 +219,15 @@ final class ApiFixture implements AutoCloseable {
                 300);
     }
 
+    void startEpoch(UnaryOperator<ProposalBuilder> change) {
+        EpochStatus previous = epochs.getStatus();
+        epochs.startEpoch(change, appendBlock(0).checkpoint());
+        if (context.getCommittee().findMember(0) == null) {
+            epochs.role = EpochStatus.Role.RETIRED;
+        }
+        server.handleEpochChange(previous, epochs.getStatus());
+    }
+
     void revokeClient(TestCaller client) {
         publishBlock(ledger.applyBlock(EntryKind.REVOCATION, List.of(client.getId()), 1, 0));
     }
@@ -254,6 +267,6 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 List.of());
-        return new ServiceStatus(core, List.of(1, 2), 0, 1234, isDiskNearlyFull, false);
+        return new ServiceStatus(core, epochs.getStatus(), List.of(1, 2), 0, 1234, isDiskNearlyFull, false);
     }
 }

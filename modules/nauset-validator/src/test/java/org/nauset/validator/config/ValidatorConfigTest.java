@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,16 +49,14 @@ class ValidatorConfigTest {
     void overridesOnlyTheListedPeerAddresses() throws IOException {
         ValidatorConfig config = readConfig("round_interval_millis = 800\n[peer_addresses]\n2 = \"[::1]:9002\"\n");
 
-        assertThat(config.network().peerAddresses())
-                .map(NetworkAddress::toString)
-                .containsExactly("127.0.0.1:7000", "127.0.0.1:7001", "[::1]:9002", "127.0.0.1:7003");
+        assertThat(config.network().peerAddresses()).containsExactly(Map.entry(2, NetworkAddress.parse("[::1]:9002")));
         assertThat(config.idleRoundIntervalMillis()).isEqualTo(800);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             round_interval = 50                               | unknown key: round_interval
-            peer_addresses.4 = "127.0.0.1:1"                  | unknown key: peer_addresses.4
+            peer_addresses.4096 = "127.0.0.1:1"               | unknown key: peer_addresses.4096
             peer_thread_count = 0                             | peer_thread_count has value=0
             idle_round_interval_millis = 10                   | expected 50 to 5000
             archive_directory = "data/archive"                | expected a path outside data_directory

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.nauset.validator.runtime.TestSupport.findFreeAddress;
 import static org.nauset.validator.runtime.TestSupport.waitUntil;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,13 +26,17 @@ import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.protocol.control.SampleChange;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.validator.peer.TransportCluster.Node;
 import org.nauset.validator.peer.TransportCluster.Received;
+import org.nauset.validator.runtime.TestSupport;
 
 class PeerTransportTest {
     private final TransportCluster cluster = new TransportCluster(1);
@@ -53,7 +58,7 @@ class PeerTransportTest {
         List<Received> expected = LongStream.range(0, 500)
                 .mapToObj(nonce -> new Received(0, new RecoveryRequest(nonce)))
                 .toList();
-        expected.forEach(received -> sender.transport.broadcast(received.message()));
+        expected.forEach(received -> sender.broadcast(received.message()));
         sender.transport.flushFrames();
 
         for (Node receiver : List.of(firstReceiver, secondReceiver)) {
@@ -110,7 +115,7 @@ class PeerTransportTest {
             return System.nanoTime() - stableSinceNanos.get() > TimeUnit.SECONDS.toNanos(4);
         });
         for (int index = 0; index < 4; index++) {
-            nodes.get(index).transport.broadcast(new RecoveryRequest(index));
+            nodes.get(index).broadcast(new RecoveryRequest(index));
             nodes.get(index).transport.flushFrames();
         }
         for (int receiverIndex = 0; receiverIndex < 4; receiverIndex++) {
@@ -167,7 +172,7 @@ class PeerTransportTest {
         Node responsive = startDialOnlyNode(2);
         TransportCluster.waitUntilLinked(sender, 0, stalled, 1);
         TransportCluster.waitUntilLinked(sender, 0, responsive, 2);
-        LaneLimits limits = LaneLimits.computeForLiveLane(cluster.dealt.genesis(), 50);
+        LaneLimits limits = LaneLimits.computeForLiveLane(List.of(cluster.context.getCommittee()), 50);
         PeerMessage alert = new Alert(
                 0,
                 LongStream.rangeClosed(1, 2000)
@@ -220,7 +225,7 @@ class PeerTransportTest {
         SSLSocket established = cluster.openLane(1, cluster.addresses.get(0), Lane.LIVE);
 
         ForkProofMessage proof = new ForkProofMessage(new SampleValues(1).createForkProof());
-        server.transport.mutePeer(1, proof);
+        server.transport.mutePeer(1, proof.encode());
 
         waitUntil("the link is down", () -> !server.transport.isConnected(1));
         PeerInputTest.readUntilClosed(established);
@@ -229,6 +234,65 @@ class PeerTransportTest {
         assertThat(refused.getInputStream().readNBytes(expectedFrame.length)).isEqualTo(expectedFrame);
         assertThat(PeerInputTest.readUntilClosed(refused)).isZero();
         assertThat(server.transport.isConnected(1)).isFalse();
+
+        server.transport.unmutePeer(1);
+        TransportCluster.waitUntilLinked(server, 0, cluster.startNode(1), 1);
+    }
+
+    @Test
+    void connectsAnAddedMemberAndRefusesARemovedOne() throws Exception {
+        Node server = cluster.startNode(0);
+        Node remaining = startDialOnlyNode(2);
+        TransportCluster.waitUntilLinked(server, 0, remaining, 2);
+        long connectionCount = server.transport.getStatistics(2).getConnectionCount();
+        SSLSocket established = cluster.openLane(1, cluster.addresses.get(0), Lane.LIVE);
+
+        setKeysOfPeerOne(server);
+
+        PeerInputTest.readUntilClosed(established);
+        assertRefused(cluster.createIdentity(1), Lane.LIVE);
+        setKeysOfPeerOne(server, cluster.getValidatorKey(1));
+        TransportCluster.waitUntilLinked(server, 0, cluster.startNode(1), 1);
+        assertThat(server.transport.getStatistics(2).getConnectionCount()).isEqualTo(connectionCount);
+    }
+
+    @Test
+    void oldKeyCannotDisplaceItsReplacementAndEndsWithTheEpoch() throws Exception {
+        Node server = cluster.startNode(0);
+        SigningKey nextKey = SampleChange.createKey(1);
+        TlsIdentity nextIdentity = TlsIdentity.generate(cluster.context.getSigningContext(), 1, nextKey);
+        setKeysOfPeerOne(server, nextKey, cluster.getValidatorKey(1));
+        Node next = cluster.startNode(1, nextIdentity, TestSupport.findFreeAddress(), cluster.addresses);
+        TransportCluster.waitUntilLinked(server, 0, next, 1);
+
+        assertRefused(cluster.createIdentity(1), Lane.LIVE);
+        assertRefused(cluster.createIdentity(1), Lane.BULK);
+
+        next.transport.close();
+        waitUntil("the link is down", () -> !server.transport.isConnected(1));
+        Node old = startDialOnlyNode(1);
+        TransportCluster.waitUntilLinked(server, 0, old, 1);
+        setKeysOfPeerOne(server, nextKey);
+        waitUntil("the link is down", () -> !server.transport.isConnected(1));
+        assertRefused(cluster.createIdentity(1), Lane.LIVE);
+    }
+
+    private void setKeysOfPeerOne(Node node, SigningKey... keys) {
+        node.transport.setPeers(
+                cluster.createPeerSet(index -> index == 1 ? List.of(keys) : List.of(cluster.getValidatorKey(index))));
+    }
+
+    /** The server answers a Hello only on a connection that it adopts. */
+    private void assertRefused(TlsIdentity identity, Lane lane) throws Exception {
+        SSLSocket socket = cluster.openSocket(identity, cluster.addresses.get(0));
+        try {
+            socket.getOutputStream()
+                    .write(TransportCluster.encodeFrame(
+                            new Hello(cluster.context.getSigningContext().clusterId(), lane).encode()));
+        } catch (IOException _) {
+            return;
+        }
+        assertThat(PeerInputTest.readUntilClosed(socket)).isZero();
     }
 
     /** The node listens on an address that its peers do not know, so each link has exactly one dialer. */

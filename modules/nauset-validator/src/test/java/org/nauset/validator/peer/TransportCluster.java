@@ -2,10 +2,14 @@ package org.nauset.validator.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -18,6 +22,7 @@ import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.PeerSet;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -60,6 +65,12 @@ final class TransportCluster implements AutoCloseable {
             transport.flushFrames();
         }
 
+        void broadcast(PeerMessage message) {
+            BitSet memberIndexes = new BitSet();
+            memberIndexes.set(0, VALIDATOR_COUNT);
+            transport.multicast(memberIndexes, message, message.encode());
+        }
+
         void pollInputs() {
             transport.pollInputs(this, 1000, 1000);
         }
@@ -90,14 +101,21 @@ final class TransportCluster implements AutoCloseable {
     }
 
     Node startNode(int validatorIndex, NetworkAddress listenAddress, List<NetworkAddress> peerAddresses) {
+        return startNode(validatorIndex, createIdentity(validatorIndex), listenAddress, peerAddresses);
+    }
+
+    Node startNode(
+            int validatorIndex,
+            TlsIdentity identity,
+            NetworkAddress listenAddress,
+            List<NetworkAddress> peerAddresses) {
         PeerTransport transport = new PeerTransport(
                 new TransportSettings(
-                        dealt.genesis(),
                         context.getSigningContext(),
                         validatorIndex,
-                        createIdentity(validatorIndex),
+                        identity.createKeyManager(),
                         listenAddress,
-                        peerAddresses,
+                        Maps.toMap(IntStream.range(0, VALIDATOR_COUNT).iterator(), peerAddresses::get),
                         1,
                         50,
                         SYNC_BYTES_PER_SECOND),
@@ -109,8 +127,24 @@ final class TransportCluster implements AutoCloseable {
                 () -> {},
                 failures::add);
         resources.addFirst(transport);
+        transport.setPeers(createPeerSet(index -> List.of(getValidatorKey(index))));
         transport.start();
         return new Node(transport);
+    }
+
+    /** A member without keys is no peer. */
+    PeerSet createPeerSet(IntFunction<List<SigningKey>> validatorKeys) {
+        return new PeerSet(
+                List.of(context.getCommittee()),
+                IntStream.range(0, VALIDATOR_COUNT)
+                        .mapToObj(index -> new PeerSet.Peer(
+                                index,
+                                validatorKeys.apply(index).stream()
+                                        .map(key -> Bytes.wrap(key.getPublicKey()))
+                                        .toList(),
+                                List.of(addresses.get(index).toString())))
+                        .filter(peer -> !peer.validatorPublicKeys().isEmpty())
+                        .toList());
     }
 
     /** Waits until a message has crossed the link in each direction, and discards those messages. */

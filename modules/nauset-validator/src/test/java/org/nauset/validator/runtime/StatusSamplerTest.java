@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogStore;
@@ -47,15 +50,18 @@ class StatusSamplerTest {
             0,
             List.of());
 
+    private static final EpochStatus EPOCH_STATUS =
+            new EpochStatus(SampleChange.EPOCH, EpochStatus.Role.VOTING, ChangeState.INITIAL, false);
+
     private final Queue<Runnable> storeTasks = new ArrayDeque<>();
     private long freeDiskBytes = 5000;
 
     @Test
     void measuresTheFreeDiskSpaceOncePerIntervalWithoutAnyWrite(@TempDir Path directory) {
         try (LogStore store = openStore(directory)) {
-            StatusSampler sampler = new StatusSampler(4, _ -> true, store);
+            StatusSampler sampler = new StatusSampler(_ -> true, store);
             long nowNanos = 0;
-            sampler.createStatus(CORE_STATUS, nowNanos);
+            sampler.createStatus(CORE_STATUS, EPOCH_STATUS, nowNanos);
 
             for (long expectedBytes : new long[] {4000, MIN_FREE_DISK_BYTES - 1, MIN_FREE_DISK_BYTES}) {
                 freeDiskBytes = expectedBytes;
@@ -64,10 +70,11 @@ class StatusSamplerTest {
                     storeTasks.remove().run();
                 }
                 nowNanos += SAMPLE_INTERVAL_NANOS;
-                assertThat(sampler.createStatus(CORE_STATUS, nowNanos - 1).freeDiskBytes())
+                assertThat(sampler.createStatus(CORE_STATUS, EPOCH_STATUS, nowNanos - 1)
+                                .freeDiskBytes())
                         .isNotEqualTo(expectedBytes);
 
-                ServiceStatus status = sampler.createStatus(CORE_STATUS, nowNanos);
+                ServiceStatus status = sampler.createStatus(CORE_STATUS, EPOCH_STATUS, nowNanos);
                 assertThat(status.freeDiskBytes()).isEqualTo(expectedBytes);
                 assertThat(status.isDiskNearlyFull()).isEqualTo(expectedBytes < MIN_FREE_DISK_BYTES);
             }

@@ -38,7 +38,7 @@ public final class SharedResource {
         }
     }
 
-    private final Limits limits;
+    private volatile Limits limits;
     private final Predicate<Account> isRevoked;
     /** The monitor of this object guards the whole tree. No eviction handler runs under it. */
     private final Node root = new Node(null);
@@ -46,6 +46,11 @@ public final class SharedResource {
     public SharedResource(Limits limits, Predicate<Account> isRevoked) {
         this.limits = limits;
         this.isRevoked = isRevoked;
+    }
+
+    /** A lower capacity evicts at the next allocation. */
+    public void setLimits(Limits newLimits) {
+        limits = newLimits;
     }
 
     public Limits getLimits() {

@@ -1,0 +1,70 @@
+package org.nauset.validator.runtime;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import javax.net.ssl.X509ExtendedKeyManager;
+import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.validator.config.ValidatorConfig;
+
+/**
+ * The certificate that peers and clients see. It is the configured one until the validator has a replacement key. Its TLS
+ * key is then generated in memory, because a thief of the old validator key may have the configured one too. Thread-safe.
+ */
+final class OwnCertificate {
+    private final ValidatorConfig config;
+    private final SigningContext signingContext;
+    private final EpochSecrets secrets;
+    private final AdvancedTlsX509KeyManager keyManager;
+    private Set<Bytes> endorsingKeys;
+
+    OwnCertificate(ValidatorConfig config, SigningContext signingContext, EpochSecrets secrets) {
+        this.config = config;
+        this.signingContext = signingContext;
+        this.secrets = secrets;
+        keyManager = config.credentials().tlsIdentity().createKeyManager();
+        endorsingKeys = Set.of(Bytes.wrap(config.credentials().validatorKey().getPublicKey()));
+    }
+
+    X509ExtendedKeyManager getKeyManager() {
+        return keyManager;
+    }
+
+    /** Returns whether the certificate has changed. Blocks on the disk. */
+    synchronized boolean updateCertificate(EpochChain chain, ChangeState change) {
+        // The configured key comes first, for released clients. The others are newest first, because their number is
+        // limited.
+        Stream<Bytes> listedKeys = Stream.concat(
+                        Stream.ofNullable(change.start())
+                                .map(start -> start.proposal().committee()),
+                        chain.getEpochs().reversed().stream().map(Epoch::committee))
+                .flatMap(committee -> Stream.ofNullable(committee.findMember(config.validatorIndex())))
+                .map(Member::validatorPublicKey);
+        List<SigningKey> keys = Streams.concat(
+                        Stream.of(Bytes.wrap(config.credentials().validatorKey().getPublicKey())),
+                        listedKeys,
+                        secrets.listReplacementKeys().stream())
+                .distinct()
+                .flatMap(publicKey -> Stream.ofNullable(secrets.findValidatorKey(publicKey)))
+                .limit(TlsIdentity.MAX_VALIDATOR_KEY_COUNT)
+                .toList();
+        Set<Bytes> publicKeys = Set.copyOf(Lists.transform(keys, key -> Bytes.wrap(key.getPublicKey())));
+        if (publicKeys.equals(endorsingKeys)) {
+            return false;
+        }
+        endorsingKeys = publicKeys;
+        TlsIdentity.generate(signingContext, config.validatorIndex(), keys).updateKeyManager(keyManager);
+        return true;
+    }
+}

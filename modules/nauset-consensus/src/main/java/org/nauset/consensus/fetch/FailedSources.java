@@ -9,12 +9,9 @@ import java.util.function.LongSupplier;
  */
 final class FailedSources {
     private static final long FAILURE_LIFETIME_MILLIS = 30_000;
-    /** Each failure lets this many further requests run in parallel, so f colluders cost about log(f) round trips. */
-    private static final int PARALLEL_REQUESTS_PER_FAILURE = 2;
 
     private final LongSupplier clock;
     private final long[] expiryMillis;
-    private int parallelRequestCount;
 
     /** @param clock returns monotonic milliseconds */
     FailedSources(int validatorCount, LongSupplier clock) {
@@ -28,18 +25,7 @@ final class FailedSources {
     }
 
     void recordFailure(int peer) {
-        if (!hasFailed(peer)) {
-            parallelRequestCount = Math.min(expiryMillis.length, parallelRequestCount + PARALLEL_REQUESTS_PER_FAILURE);
-        }
-        expiryMillis[peer] = clock.getAsLong() + FAILURE_LIFETIME_MILLIS;
-    }
 
-    /** Returns true if the next request must not stop other peers from being asked. */
-    boolean takeParallelRequest() {
-        if (parallelRequestCount == 0) {
-            return false;
-        }
-        parallelRequestCount--;
-        return true;
+        expiryMillis[peer] = clock.getAsLong() + FAILURE_LIFETIME_MILLIS;
     }
 }

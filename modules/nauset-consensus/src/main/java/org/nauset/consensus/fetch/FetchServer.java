@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CorePorts;
+import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -39,8 +41,7 @@ public final class FetchServer {
     static final long BURST_BYTES = 4L << 20;
     /** What visiting one unit and sending its header and parent list cost. */
     private static final long UNIT_COST_BYTES = 1024;
-    /** A unit that is read from the log, which may block, counts this many times. */
-    private static final int LOG_READ_COST_FACTOR = 4;
+
     /** What a millisecond of serving costs: one peer gets at most 1% of the thread, and all together 8%. */
     private static final long MILLISECOND_COST_BYTES = 100 * PEER_BYTES_PER_MILLISECOND;
 
@@ -134,25 +135,30 @@ public final class FetchServer {
     /** The requested parents and their ancestors above the requester's newest rounds, in ascending order of round. */
     private Collection<AdmittedUnit> collectAncestors(AdmittedUnit anchor, FetchRequest request) {
         NavigableMap<UnitReference, AdmittedUnit> ancestors = new TreeMap<>();
-        // The slots whose only unit has been examined. Each is a parent of about n units, so this saves most lookups.
-        BitSet visitedSlots = new BitSet();
-        long anchorRound = anchor.getReference().round();
-        Deque<AdmittedUnit> stack = new ArrayDeque<>(List.of(anchor));
+        // By round, the creators whose slot needs no further visit. Each is a parent of about n units.
+        Map<Long, BitSet> visitedCreators = new HashMap<>();
+        Deque<UnitReference> stack = new ArrayDeque<>(anchor.getHeader().listParents(anchor.getStrongParentDigests()));
+        stack.removeIf(parent -> !request.missingCreators().get(parent.creator()));
         while (!stack.isEmpty()) {
-            AdmittedUnit child = stack.pop();
-            for (UnitReference reference : child.getHeader().listParents(child.getStrongParentDigests())) {
-                int creator = reference.creator();
-                int slotIndex = Math.toIntExact((anchorRound - reference.round()) * validatorCount + creator);
-                boolean isMissing = child.equals(anchor)
-                        ? request.missingCreators().get(creator)
-                        : reference.round() > request.holdings().get(creator).newestRound();
-                AdmittedUnit parent = isMissing && !visitedSlots.get(slotIndex) ? graph.findUnit(reference) : null;
-                if (parent == null) {
-                    continue;
-                }
-                visitedSlots.set(slotIndex, graph.countUnits(reference.round(), creator) == 1);
-                if (!graph.isInOldBlock(parent) && ancestors.putIfAbsent(reference, parent) == null) {
-                    stack.push(parent);
+            AdmittedUnit unit = graph.findUnit(stack.pop());
+            if (unit == null || ancestors.putIfAbsent(unit.getReference(), unit) != null) {
+                continue;
+            }
+            UnitHeader header = unit.getHeader();
+            BitSet unvisitedCreators = (BitSet) header.strongParentCreators().clone();
+            unvisitedCreators.andNot(visitedCreators.computeIfAbsent(header.round() - 1, _ -> new BitSet()));
+            for (UnitReference parent : unvisitedCreators.isEmpty()
+                    ? header.weakParents()
+                    : header.listParents(unit.getStrongParentDigests())) {
+                int creator = parent.creator();
+                BitSet visited = visitedCreators.computeIfAbsent(parent.round(), _ -> new BitSet());
+                if (!visited.get(creator)) {
+                    visited.set(
+                            creator,
+                            graph.countUnits(parent.round(), creator) == (graph.findUnit(parent) == null ? 0 : 1));
+                    if (parent.round() > request.holdings().get(creator).newestRound()) {
+                        stack.push(parent);
+                    }
                 }
             }
         }
@@ -194,7 +200,7 @@ public final class FetchServer {
                 sentBytes += certificate.encode().getLength();
             }
             ports.network().send(peer, new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit)));
-            sentBytes += (unit.getPayloadBytes() + UNIT_COST_BYTES) * (graph.isCached(unit) ? 1 : LOG_READ_COST_FACTOR);
+            sentBytes += unit.getPayloadBytes() + UNIT_COST_BYTES;
         }
     }
 }

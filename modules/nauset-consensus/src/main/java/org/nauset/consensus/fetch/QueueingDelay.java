@@ -10,7 +10,8 @@ import org.nauset.consensus.dag.UnitGraph;
  * terms (journal/slow-links.md):
  *
  * <ul>
- *   <li>The delay that more than f creators' parents have had. Only admitted children count, so f liars cannot raise it.
+ *   <li>The delay that more than f creators' parents have had. Only admitted children and the creators' own copies
+ *       count, so neither f liars nor a fetched backlog can raise it.
  *   <li>The rest of a drain period. It follows a stall and lasts as long, which a link of twice the load needs for the
  *       stall's envelopes. Waiting within it is no stall, so liars can at most double one.
  * </ul>
@@ -57,7 +58,9 @@ final class QueueingDelay {
         }
         child.getHeader().strongParentCreators().stream().forEach(creator -> {
             AdmittedUnit parent = graph.findFirstUnit(child.getReference().round() - 1, creator);
-            long sampleMillis = parent == null ? 0 : parent.getArrival().receivedMillis() - receivedMillis;
+            long sampleMillis = parent == null || parent.getArrival().sourcePeer() != creator
+                    ? 0
+                    : parent.getArrival().receivedMillis() - receivedMillis;
             if (sampleMillis > getSampleMillis(creator)) {
                 delaysMillis[creator] = sampleMillis;
                 sampleRounds[creator] = graph.getQuorumRound();
@@ -86,10 +89,12 @@ final class QueueingDelay {
 
     private void recordQuorumRound() {
         if (graph.getQuorumRound() > quorumRound) {
+            // Blocks above the previous quorum round show that the cluster has not stalled.
+            boolean isOvertaken = graph.getCertifiedHeight() > quorumRound;
             quorumRound = graph.getQuorumRound();
             long nowMillis = context.getNowMillis();
             long stallMillis = nowMillis - Math.max(quorumMillis, drainedMillis);
-            if (stallMillis >= MIN_STALL_MILLIS) {
+            if (stallMillis >= MIN_STALL_MILLIS && !isOvertaken) {
                 drainedMillis = nowMillis + Math.min(MAX_DELAY_MILLIS, stallMillis);
             }
             quorumMillis = nowMillis;

@@ -36,6 +36,9 @@ final class RelaySubscriber {
     private final List<RelaySlots> slotsByCreator;
     private final int[] scores;
     private final long[] subscribedMillis;
+    /** By creator, when the latest unit that counted for a trial arrived. */
+    private final long[] deliveredMillis;
+
     private final BitSet lateCreators = new BitSet();
     private final BitSet changedPeers = new BitSet();
 
@@ -50,6 +53,7 @@ final class RelaySubscriber {
         scores = new int[validatorCount];
         subscribedMillis = new long[validatorCount];
         Arrays.fill(subscribedMillis, Long.MIN_VALUE);
+        deliveredMillis = subscribedMillis.clone();
     }
 
     boolean isLate(int creator) {
@@ -67,7 +71,11 @@ final class RelaySubscriber {
         int creator = reference.creator();
         RelaySlots slots = slotsByCreator.get(creator);
         boolean isFetched = !message.strongParentDigests().isEmpty();
-        if (isNew) {
+        // A reply with many units would otherwise end a trial before any relay could forward one.
+        if (isNew
+                && (!isFetched
+                        || context.getNowMillis() >= deliveredMillis[creator] + UnitFetcher.FETCH_DELAY_MILLIS)) {
+            deliveredMillis[creator] = context.getNowMillis();
             slots.recordDelivery(peer, isFetched);
         }
         if (peer == creator) {

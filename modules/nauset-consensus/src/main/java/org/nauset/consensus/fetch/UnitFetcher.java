@@ -3,9 +3,7 @@ package org.nauset.consensus.fetch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -27,7 +25,8 @@ import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Asks the peer that sent a pending unit for its missing ancestors. Each peer has at most one open request, so invented
- * parents cost only their sender's request. A slot is normally asked of one peer at a time.
+ * parents cost only their sender's request. A slot is normally asked of one peer at a time. Units far above the quorum round are
+ * left to the {@link BacklogFetch}.
  */
 public final class UnitFetcher {
     /** A parent normally arrives before its child, or within this time of jitter and queueing. */
@@ -39,26 +38,25 @@ public final class UnitFetcher {
     private static final long REPLY_TIMEOUT_MILLIS = 500;
 
     private static final long RETRY_DELAY_MILLIS = 100;
-    /** Applies to a deep request, whose anchor is probably invented if the previous request brought nothing. */
-    private static final long DEEP_RETRY_DELAY_MILLIS = 1000;
+
+    /** A connection with queued units delivers one within this time. */
+    private static final long SILENCE_MILLIS = 1000;
 
     private static final long POLL_INTERVAL_MILLIS = 10;
-    /** Replies to anchors this far above the quorum round overlap, so few such requests may be open. */
-    private static final int DEEP_REQUEST_ROUNDS = 4;
-
-    private static final int MAX_DEEP_REQUESTS = 2;
 
     /** @param slots those that the peer must supply */
-    private record OpenRequest(
-            UnitReference anchor, List<Slot> slots, long sentMillis, boolean isDeep, boolean mayAwaitCertificate) {}
+    private record OpenRequest(UnitReference anchor, List<Slot> slots, long sentMillis, boolean mayAwaitCertificate) {}
 
     private static final class Source {
         @Nullable
         OpenRequest request;
 
         long closedMillis;
+        /** When its latest unrequested unit arrived. */
+        long broadcastMillis = Long.MIN_VALUE;
+
         boolean hasProgress;
-        /** Its last request brought nothing, so its next one does not stop other peers from being asked. */
+        /** Its last request brought nothing, so its next one is shared with a second peer. */
         boolean isUnreliable;
 
         boolean isRetryDelayed(long nowMillis, long delayMillis) {
@@ -77,8 +75,9 @@ public final class UnitFetcher {
     private final QueueingDelay queueingDelay;
     private final FailedSources failedSources;
     private final RelaySubscriber relays;
+    private final BacklogFetch backlog;
     private final List<Source> sources;
-    private final Map<Slot, OpenRequest> claims = new HashMap<>();
+    private final SlotClaims claims;
     private long nextPollMillis;
     private long requestCount;
     private int descentCount;
@@ -101,6 +100,9 @@ public final class UnitFetcher {
         queueingDelay = new QueueingDelay(context, graph);
         failedSources = new FailedSources(context.getValidatorCount(), context::getNowMillis);
         relays = new RelaySubscriber(context, graph, resolver, failedSources);
+        claims = new SlotClaims(sentMillis ->
+                context.getNowMillis() < sentMillis + CLAIM_MILLIS + queueingDelay.getDelayMillis(sentMillis));
+        backlog = new BacklogFetch(context, graph, pendingUnits, queueingDelay);
         nextPollMillis = ports.clock().getMonotonicMillis();
         sources =
                 Stream.generate(Source::new).limit(context.getValidatorCount()).toList();
@@ -110,9 +112,11 @@ public final class UnitFetcher {
     public void observeUnit(int peer, UnitMessage message, boolean isNew) {
         // A broadcast or forwarded unit has no parent list, and does not show that the peer answers requests.
         if (message.strongParentDigests().isEmpty()) {
+            sources.get(peer).broadcastMillis = ports.clock().getMonotonicMillis();
             withholding.recordBroadcast(peer, message.unit().getHeader());
         } else {
             sources.get(peer).hasProgress |= isNew;
+            backlog.recordDelivery(peer, message.unit().getHeader().round(), isNew);
         }
         relays.observeUnit(peer, message, isNew);
         if (isNew
@@ -130,12 +134,13 @@ public final class UnitFetcher {
         Source source = sources.get(peer);
 
         if (source.request != null && source.request.anchor().equals(reply.anchor())) {
-            if (!source.hasProgress && source.request.slots().stream().anyMatch(resolver::isAbsent)) {
+            nextPollMillis = ports.clock().getMonotonicMillis();
+            boolean hasAbsentSlot = source.request.slots().stream().anyMatch(resolver::isAbsent);
+            if (!source.hasProgress && hasAbsentSlot) {
                 failedSources.recordFailure(peer);
             }
             source.hasProgress |= hasNewParentList;
-            closeRequest(source, source.request);
-            nextPollMillis = ports.clock().getMonotonicMillis();
+            closeRequest(peer, source.request);
         }
     }
 
@@ -148,7 +153,16 @@ public final class UnitFetcher {
         }
         if (nowMillis >= nextPollMillis) {
             nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
-            for (int peer : listPeersWithOverdueUnits(nowMillis)) {
+            claims.expireSlots(nowMillis);
+            Collection<Integer> peers = listPeersWithOverdueUnits(nowMillis);
+            // Copies of queued units would keep a slow link full.
+            int backlogPeer = backlog.isLinkSlow() && isOldestParentQueued(nowMillis)
+                    ? BacklogFetch.NO_PEER
+                    : backlog.selectSource(peers);
+            if (peers.remove(backlogPeer)) {
+                requestBacklog(backlogPeer, nowMillis);
+            }
+            for (int peer : peers) {
                 PendingUnit oldest = Objects.requireNonNull(pendingUnits.findOldestUnit(peer));
                 PendingUnit newest = Objects.requireNonNull(pendingUnits.findNewestUnit(peer));
                 // Asking only for the oldest unit's parents would gain one round per round trip, which is too slow.
@@ -199,9 +213,8 @@ public final class UnitFetcher {
             failedSources.recordFailure(peer);
         }
         if (deliveries.getSettledMillis(peer) >= deadlineMillis) {
-            Source source = sources.get(peer);
-            source.hasProgress = false;
-            closeRequest(source, request);
+            sources.get(peer).hasProgress = false;
+            closeRequest(peer, request);
         } else if (nowMillis >= deadlineMillis) {
             deliveries.pingPeer(peer);
         }
@@ -226,6 +239,29 @@ public final class UnitFetcher {
                 && ports.network().getSendCapacityBytes(creator) > 0;
     }
 
+    /** True if the oldest pending unit lacks only parents whose creators are still delivering earlier units. */
+    private boolean isOldestParentQueued(long nowMillis) {
+        return resolver.findMissingParents(pendingUnits.listUnits().getFirst()).absentSlots().stream()
+                .allMatch(slot -> slot.round() > withholding.getDeliveredRound(slot.creator())
+                        && nowMillis < sources.get(slot.creator()).broadcastMillis + SILENCE_MILLIS);
+    }
+
+    private void requestBacklog(int peer, long nowMillis) {
+        PendingUnit anchor = backlog.openRequest(peer);
+        BitSet missingCreators =
+                collectCreators(resolver.findMissingParents(anchor).absentSlots());
+        BitSet strongParentCreators = anchor.getHeader().strongParentCreators();
+        if (!missingCreators.intersects(strongParentCreators)) {
+            // The peer searches only below the requested parents.
+            missingCreators.set(strongParentCreators.get(peer) ? peer : strongParentCreators.nextSetBit(0));
+        }
+        sendRequest(
+                peer,
+                new OpenRequest(anchor.getReference(), List.of(), nowMillis, true),
+                missingCreators,
+                listHoldings());
+    }
+
     /** Returns false if other requests already cover the unit's missing parents. */
     private boolean requestAncestors(int peer, PendingUnit unit, long nowMillis) {
         PendingUnit anchor = unit;
@@ -237,14 +273,9 @@ public final class UnitFetcher {
             missing = resolver.findMissingParents(anchor);
         }
         List<Slot> slots = missing.absentSlots().stream()
-                .filter(slot -> !isCurrent(claims.get(slot), nowMillis) && nowMillis >= getFetchMillis(unit, slot))
+                .filter(slot -> !isClaimed(slot) && nowMillis >= getFetchMillis(unit, slot))
                 .toList();
-        Source source = sources.get(peer);
-        boolean isDeep = anchor.getReference().round() > graph.getQuorumRound() + DEEP_REQUEST_ROUNDS;
-        if ((slots.isEmpty() && !missing.needsParentList())
-                || (isDeep
-                        && (source.isRetryDelayed(nowMillis, DEEP_RETRY_DELAY_MILLIS)
-                                || countDeepRequests(nowMillis) >= MAX_DEEP_REQUESTS))) {
+        if ((slots.isEmpty() && !missing.needsParentList()) || backlog.isInBacklog(anchor)) {
             return false;
         }
         // Each peer may have linked another variant of a forker's unit, so a reply for that slot replaces no other.
@@ -254,22 +285,39 @@ public final class UnitFetcher {
                 anchor.getReference(),
                 unforkedSlots,
                 nowMillis,
-                isDeep,
                 slots.isEmpty() || unforkedSlots.size() < slots.size());
-        if (!unforkedSlots.isEmpty() && isTrusted(peer) && (isDeep || !failedSources.takeParallelRequest())) {
-            unforkedSlots.forEach(slot -> claims.put(slot, request));
-        }
-        source.request = request;
-        source.hasProgress = false;
-        BitSet missingCreators = new BitSet();
-        slots.forEach(slot -> missingCreators.set(slot.creator()));
+        claims.addClaims(unforkedSlots, peer, nowMillis, isTrusted(peer));
+        BitSet missingCreators = collectCreators(slots);
         if (missing.needsParentList()) {
             // The list will probably name another variant, which would cost a second round trip.
             anchor.getHeader().strongParentCreators().stream().filter(isForker).forEach(missingCreators::set);
         }
-        requestCount++;
-        ports.network().send(peer, new FetchRequest(anchor.getReference(), missingCreators, listHoldings(nowMillis)));
+        List<FetchRequest.Holding> holdings = listHoldings();
+        // A slot that is already requested counts as pending, so that two peers do not send it.
+        claims.listClaimedSlots()
+                .forEach(slot -> holdings.set(
+                        slot.creator(), holdings.get(slot.creator()).withPendingRound(slot.round())));
+        sendRequest(peer, request, missingCreators, holdings);
         return true;
+    }
+
+    private void sendRequest(
+            int peer, OpenRequest request, BitSet missingCreators, List<FetchRequest.Holding> holdings) {
+        Source source = sources.get(peer);
+        source.request = request;
+        source.hasProgress = false;
+        requestCount++;
+        ports.network().send(peer, new FetchRequest(request.anchor(), missingCreators, holdings));
+    }
+
+    private static BitSet collectCreators(List<Slot> slots) {
+        BitSet creators = new BitSet();
+        slots.forEach(slot -> creators.set(slot.creator()));
+        return creators;
+    }
+
+    private boolean isClaimed(Slot slot) {
+        return claims.isClaimed(slot) || (backlog.claimsSlot(slot) && !isForker.test(slot.creator()));
     }
 
     private boolean isTrusted(int peer) {
@@ -278,19 +326,7 @@ public final class UnitFetcher {
                 && !withholding.isWithheld(new Slot(graph.getQuorumRound(), peer));
     }
 
-    private long countDeepRequests(long nowMillis) {
-        return sources.stream()
-                .map(source -> source.request)
-                .filter(request -> request != null && request.isDeep() && isCurrent(request, nowMillis))
-                .count();
-    }
-
-    private boolean isCurrent(@Nullable OpenRequest request, long nowMillis) {
-        return request != null
-                && nowMillis < request.sentMillis() + CLAIM_MILLIS + queueingDelay.getDelayMillis(request.sentMillis());
-    }
-
-    private List<FetchRequest.Holding> listHoldings(long nowMillis) {
+    private List<FetchRequest.Holding> listHoldings() {
         List<FetchRequest.Holding> holdings = new ArrayList<>();
         for (int creator = 0; creator < sources.size(); creator++) {
             holdings.add(new FetchRequest.Holding(Math.max(graph.getNewestRound(creator), graph.getFloor() - 1), 0));
@@ -301,17 +337,13 @@ public final class UnitFetcher {
                     creator,
                     holdings.get(creator).withPendingRound(unit.getReference().round()));
         }
-        // A slot that is already requested counts as pending, so that two peers do not send it.
-        claims.forEach((slot, request) -> {
-            if (isCurrent(request, nowMillis)) {
-                holdings.set(slot.creator(), holdings.get(slot.creator()).withPendingRound(slot.round()));
-            }
-        });
         return holdings;
     }
 
-    private void closeRequest(Source source, OpenRequest request) {
-        request.slots().forEach(slot -> claims.remove(slot, request));
+    private void closeRequest(int peer, OpenRequest request) {
+        Source source = sources.get(peer);
+        backlog.closeRequest(peer);
+        claims.releaseClaims(request.slots(), peer, request.sentMillis());
         source.request = null;
         source.isUnreliable = !source.hasProgress;
         source.closedMillis = ports.clock().getMonotonicMillis();

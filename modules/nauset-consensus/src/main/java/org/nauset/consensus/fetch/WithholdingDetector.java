@@ -37,6 +37,10 @@ final class WithholdingDetector {
         deliveredRounds[peer] = header.round();
     }
 
+    long getDeliveredRound(int creator) {
+        return deliveredRounds[creator];
+    }
+
     boolean isSuspected(int creator) {
         return remainingUnitCounts[creator] > 0;
     }

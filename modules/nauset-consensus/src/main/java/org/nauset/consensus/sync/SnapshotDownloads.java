@@ -47,8 +47,11 @@ final class SnapshotDownloads {
         this.chain = chain;
     }
 
-    boolean isRunning() {
-        return !sources.listDownloads(SnapshotDownload.class).isEmpty();
+    /** Ignores a download whose source has sent nothing of the first chunk for idleTimeoutMillis. */
+    boolean isRunning(long idleTimeoutMillis) {
+        return sources.listDownloads(SnapshotDownload.class).stream()
+                .anyMatch(download -> download.checkpoint != null
+                        || context.getNowMillis() < download.progressMillis + idleTimeoutMillis);
     }
 
     void startDownload(int peer) {

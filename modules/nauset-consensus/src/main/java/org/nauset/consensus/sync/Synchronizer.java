@@ -60,7 +60,7 @@ public final class Synchronizer {
     private static final int MAX_IN_FLIGHT_ROUNDS = 256;
 
     private static final long STALL_MILLIS = 600;
-    /** The next block is requested from a second peer once the first has sent nothing for about this long. */
+    /** The next block or a snapshot is requested from a second peer once the first has sent nothing for about this long. */
     private static final long HEDGE_MILLIS = 600;
 
     /** After this long without the next block, a snapshot is requested too: the peers ahead may all have skipped it. */
@@ -261,14 +261,18 @@ public final class Synchronizer {
                 > chain.getDecidedHeight() + context.cluster().getParameters().snapshotInterval() + FAR_BEHIND_BLOCKS;
     }
 
-    /** True if units have been dropped faster than downloads replace them, and the candidate has the newest snapshot. */
+    /** True if the candidate has the newest snapshot, and that skips more missed blocks than held ones, or units have been
+     * dropped faster than downloads replace them. */
     private boolean canReplaceDownloads(Candidate candidate) {
         long height = roundDownToSnapshot(peerHeights.getClusterHeight());
+        long missedCount = Math.min(height, targetHeight) - chain.getDecidedHeight();
+        long heldCount = Math.max(0, height - targetHeight);
         return state == State.DOWNLOADING
                 && candidate.status().snapshotHeight() >= height
                 && height > chain.getDecidedHeight() + LAG_BLOCKS
                 && height <= arrivedHeight
-                && heldUnits.hasOverflowedAbove(chain.getDecidedHeight());
+                && (missedCount >= heldCount + FAR_BEHIND_BLOCKS
+                        || heldUnits.hasOverflowedAbove(chain.getDecidedHeight()));
     }
 
     private long roundDownToSnapshot(long height) {
@@ -330,7 +334,7 @@ public final class Synchronizer {
         boolean isRetryDue = isUseful
                 && context.getNowMillis() >= snapshotRetryMillis
                 && !triedSnapshotSources.get(candidate.peer());
-        if (!(isOnlyChoice || isRetryDue) || snapshotDownloads.isRunning()) {
+        if (!(isOnlyChoice || isRetryDue) || snapshotDownloads.isRunning(HEDGE_MILLIS)) {
             return false;
         }
         if (isRetryDue) {

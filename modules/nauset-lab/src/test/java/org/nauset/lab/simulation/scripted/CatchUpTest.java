@@ -17,6 +17,7 @@ import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.SnapshotReply;
+import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.CoreTuning;
@@ -80,6 +81,34 @@ class CatchUpTest {
             load.accept(300);
             assertThat(cluster.getStatus(0).lastSignedRound()).isGreaterThan(cluster.getReportedHeight());
         }
+    }
+
+    @Test
+    void snapshotReplacesTheDownloadOfManyMissedBlocks() {
+        ScriptedCluster cluster = createCluster(4, 50);
+        long height = leaveValidatorBehind(cluster, 3000, 100);
+        assertThat(height).isBetween(55L, 70L);
+        cluster.dropDeliveries(
+                delivery -> delivery.message() instanceof UnitMessage || delivery.message() instanceof BlockReply);
+
+        cluster.startValidator(0);
+        cluster.runFor(1000);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isEqualTo(50);
+    }
+
+    @Test
+    void snapshotIsRequestedFromASecondPeerBeforeTheTimeout() {
+        ScriptedCluster cluster = createCluster(4, 50);
+        leaveValidatorBehind(cluster, 6000, 100);
+        AtomicLong requestCount = new AtomicLong();
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof UnitMessage
+                || (delivery.message() instanceof SnapshotRequest && requestCount.getAndIncrement() == 0));
+
+        cluster.startValidator(0);
+        cluster.runFor(1200);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThanOrEqualTo(100);
     }
 
     @Test

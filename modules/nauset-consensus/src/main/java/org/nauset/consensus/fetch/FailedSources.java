@@ -1,7 +1,10 @@
 package org.nauset.consensus.fetch;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.nauset.protocol.genesis.Genesis;
 
 /**
  * The peers that linked a unit and then did not supply it, by fetch or by relay. Colluders' units arrive first, so without
@@ -24,8 +27,17 @@ final class FailedSources {
         return clock.getAsLong() < expiryMillis[peer];
     }
 
+    /** More than f failed peers include an honest one, so the oldest failure is then forgotten. */
     void recordFailure(int peer) {
-
+        int[] otherPeers = IntStream.range(0, expiryMillis.length)
+                .filter(other -> other != peer && hasFailed(other))
+                .toArray();
+        if (otherPeers.length >= Genesis.computeFaultBound(expiryMillis.length)) {
+            IntStream.of(otherPeers)
+                    .boxed()
+                    .min(Comparator.comparingLong(other -> expiryMillis[other]))
+                    .ifPresent(oldest -> expiryMillis[oldest] = Long.MIN_VALUE);
+        }
         expiryMillis[peer] = clock.getAsLong() + FAILURE_LIFETIME_MILLIS;
     }
 }

@@ -39,8 +39,8 @@ public final class EnvelopeVerification {
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
     /** Attestations are kept this many rounds below the certified height and above the highest round. */
     private static final int ATTESTATION_ROUNDS = 24;
-    /** An attestation waits at most this long for other packets. */
-    private static final long ATTESTATION_DELAY_MILLIS = 60;
+    /** An attestation waits at most this long for other packets. Its unit is ordered only after two more own units. */
+    private static final long ATTESTATION_DELAY_MILLIS = 250;
 
     private final CoreSettings settings;
     private final UnitGraph graph;
@@ -82,9 +82,7 @@ public final class EnvelopeVerification {
             return;
         }
         boolean isAssigned = !settings.tuning().sharesVerification()
-                || assignment
-                        .selectVerifiers(unit.getReference(), ports.clock().getMonotonicMillis())
-                        .get(settings.validatorIndex());
+                || assignment.selectVerifiers(unit.getReference()).get(settings.validatorIndex());
         UnitVerdicts verdicts = getVerdicts(unit);
         if (isAssigned && !verdicts.isAllValid() && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
             verdicts.isAssigned = true;
@@ -128,10 +126,7 @@ public final class EnvelopeVerification {
         if (verdicts.isAllValid() || unit.getEnvelopeCount() == 0) {
             return;
         }
-        assignment.recordUnattestedUnit(
-                unit.getReference(),
-                attestations.getAttesters(unit.getReference()),
-                ports.clock().getMonotonicMillis());
+        assignment.recordUnattestedUnit(unit.getReference(), attestations.getAttesters(unit.getReference()));
         verdicts.needsOrderedPass = true;
         startOrderedPassIfIdle(verdicts);
     }

@@ -12,8 +12,8 @@ import org.nauset.protocol.unit.UnitReference;
 final class VerifierAssignment {
     /** Verifiers beyond the f needed, so that one slow or crashed verifier does not force everyone to verify. */
     private static final int SPARE_VERIFIER_COUNT = 2;
-    /** A validator that has attested nothing for this long is assumed to verify nothing. */
-    private static final long ATTESTER_TIMEOUT_MILLIS = 1000;
+    /** A validator that has attested nothing for this much longer than f + 1 others is assumed to verify nothing. */
+    private static final long ATTESTER_TIMEOUT_MILLIS = 300;
     /** Miss scores decay over this many heights. */
     private static final double MISS_DECAY_HEIGHTS = 256;
     /** Times n, the miss score that is always tolerated: about 2% of a validator's assignments. */
@@ -24,6 +24,13 @@ final class VerifierAssignment {
     private final int faultBound;
     private final long[] activeUntilMillis;
     private final double[] missScores;
+    /** Those that have attested since firstRecentMillis. */
+    private final BitSet recentAttesters = new BitSet();
+
+    private long firstRecentMillis;
+    /** More than f validators have attested since this time. It stands still with the rounds, so a stall excludes nobody. */
+    private long activityMillis = Long.MIN_VALUE;
+
     private double maxMissScore = Double.MAX_VALUE;
 
     VerifierAssignment(Committee committee, int ownIndex) {
@@ -37,11 +44,19 @@ final class VerifierAssignment {
 
     void recordActivity(int validator, long nowMillis) {
         activeUntilMillis[validator] = nowMillis + ATTESTER_TIMEOUT_MILLIS;
+        if (recentAttesters.isEmpty()) {
+            firstRecentMillis = nowMillis;
+        }
+        recentAttesters.set(validator);
+        if (recentAttesters.cardinality() > faultBound) {
+            activityMillis = firstRecentMillis;
+            recentAttesters.clear();
+        }
     }
 
     /** The unit was ordered with too few attesters, which counts against its other verifiers. */
-    void recordUnattestedUnit(UnitReference unit, BitSet attesters, long nowMillis) {
-        BitSet missingVerifiers = selectVerifiers(unit, nowMillis);
+    void recordUnattestedUnit(UnitReference unit, BitSet attesters) {
+        BitSet missingVerifiers = selectVerifiers(unit);
         missingVerifiers.andNot(attesters);
         missingVerifiers.clear(ownIndex);
         missingVerifiers.stream().forEach(validator -> missScores[validator]++);
@@ -60,14 +75,14 @@ final class VerifierAssignment {
     }
 
     /** This validator always counts itself as reliable. */
-    BitSet selectVerifiers(UnitReference unit, long nowMillis) {
+    BitSet selectVerifiers(UnitReference unit) {
         BitSet verifiers = new BitSet(validatorCount);
         int remainingCount = faultBound + Math.min(SPARE_VERIFIER_COUNT, faultBound / 8);
         int firstIndex = Math.floorMod(unit.digest().word0(), validatorCount);
         for (int offset = 0; offset < validatorCount && remainingCount > 0; offset++) {
             int index = (firstIndex + offset) % validatorCount;
-            boolean isReliable =
-                    index == ownIndex || (nowMillis < activeUntilMillis[index] && missScores[index] <= maxMissScore);
+            boolean isReliable = index == ownIndex
+                    || (activityMillis < activeUntilMillis[index] && missScores[index] <= maxMissScore);
             if (index != unit.creator() && isReliable) {
                 verifiers.set(index);
                 remainingCount--;

@@ -32,14 +32,30 @@ class VerifierAssignmentTest {
     void excludesNobodyWhenAllAttestationsAreLate() {
         assertThat(orderUnits(_ -> false)).isEqualTo(1);
 
-        BitSet verifiers = new BitSet();
-        IntStream.range(0, 100).forEach(index -> verifiers.or(assignment.selectVerifiers(createUnit(index), 0)));
-        assertThat(verifiers.cardinality()).isEqualTo(VALIDATOR_COUNT);
+        assertThat(collectVerifiers().cardinality()).isEqualTo(VALIDATOR_COUNT);
     }
 
     @Test
     void assignsNoSilentValidator() {
-        assertThat(assignment.selectVerifiers(createUnit(0), 0).stream()).containsExactly(VALIDATOR_COUNT - 1);
+        assertThat(assignment.selectVerifiers(createUnit(0)).stream()).containsExactly(VALIDATOR_COUNT - 1);
+    }
+
+    @Test
+    void excludesAValidatorThatIsSilentForLongerThanTheOthers() {
+        IntStream.range(0, VALIDATOR_COUNT).forEach(validator -> assignment.recordActivity(validator, 0));
+
+        // After a stall of all, only f have attested again.
+        IntStream.range(0, FAULT_BOUND).forEach(validator -> assignment.recordActivity(validator, 2000));
+        assertThat(collectVerifiers().cardinality()).isEqualTo(VALIDATOR_COUNT);
+
+        IntStream.range(1, VALIDATOR_COUNT).forEach(validator -> assignment.recordActivity(validator, 2300));
+        assertThat(collectVerifiers().stream()).hasSize(VALIDATOR_COUNT - 1).doesNotContain(0);
+    }
+
+    private BitSet collectVerifiers() {
+        BitSet verifiers = new BitSet();
+        IntStream.range(0, 100).forEach(index -> verifiers.or(assignment.selectVerifiers(createUnit(index))));
+        return verifiers;
     }
 
     /** Returns the fraction of units that lack f attesters besides their creator. */
@@ -49,9 +65,9 @@ class VerifierAssignmentTest {
         for (int index = 0; index < HEIGHT_COUNT * VALIDATOR_COUNT; index++) {
             UnitReference unit = createUnit(index);
             BitSet attesters = new BitSet();
-            assignment.selectVerifiers(unit, 0).stream().filter(isAttester).forEach(attesters::set);
+            assignment.selectVerifiers(unit).stream().filter(isAttester).forEach(attesters::set);
             if (attesters.cardinality() < FAULT_BOUND) {
-                assignment.recordUnattestedUnit(unit, attesters, 0);
+                assignment.recordUnattestedUnit(unit, attesters);
                 unattestedCount++;
             }
             if (index % VALIDATOR_COUNT == 0) {

@@ -29,6 +29,7 @@ import org.nauset.consensus.fetch.UnitFetcher;
 import org.nauset.consensus.fork.AlertCertificates;
 import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.AlertSigner;
+import org.nauset.consensus.fork.ForkFetchPolicy;
 import org.nauset.consensus.fork.ForkRegistry;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
@@ -147,13 +148,14 @@ public final class ConsensusCore implements EpochCore {
         pendingUnits = new PendingUnits(committee, settings.tuning().pendingUnitBytes());
         ParentResolver resolver = new ParentResolver(graph, pendingUnits);
         admission = new UnitAdmission(committee, graph, pendingUnits, resolver, ports, new AdmissionListener());
-        forks = new ForkRegistry(settings.validatorIndex(), ports);
+        forks = new ForkRegistry(context);
         certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
         alertSender = new AlertSender(context, graph, forks, certificates, shareOffenders);
         alertSigner = new AlertSigner(context, graph, forks);
 
         deliveries = new DeliveryTracker(context);
-        fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks::isMuted, deliveries);
+        fetcher = new UnitFetcher(
+                context, graph, pendingUnits, resolver, new ForkFetchPolicy(context, forks, alertSender), deliveries);
         fetchServer = new FetchServer(context, graph, alertSender, certificates);
         beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
         orderer =
@@ -252,7 +254,11 @@ public final class ConsensusCore implements EpochCore {
             }
             case RecoveryRequest request -> recovery.handleRequest(peer, request);
             case RecoveryReply reply -> recovery.handleReply(peer, reply);
-            case ForkProofMessage(ForkProof proof) -> handleForkProof(proof);
+            case ForkProofMessage(ForkProof proof) -> {
+                if (forks.verifyNewProof(peer, proof)) {
+                    handleForkProof(proof);
+                }
+            }
             case Alert alert -> alertSigner.handleAlert(peer, alert);
             case AlertShare share -> alertSender.handleShare(peer, share);
             case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
@@ -429,6 +435,7 @@ public final class ConsensusCore implements EpochCore {
         public void handleAdmittedUnit(AdmittedUnit unit) {
             UnitHeader header = unit.getHeader();
             fetcher.handleAdmittedUnit(unit);
+            alertSender.handleAdmittedUnit(unit);
             if (!forks.isMuted(header.creator())) {
                 fetchServer.forwardUnit(unit);
             }

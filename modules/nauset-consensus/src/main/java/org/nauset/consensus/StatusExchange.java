@@ -103,7 +103,7 @@ final class StatusExchange {
     }
 
     private boolean isLossPossible(int peer, PeerStatus status) {
-        return forks.hasMissingProof(status.knownForkers())
+        return forks.isProofOverdue(status.knownForkers())
                 || alerts.isShareOverdue(peer)
                 || creator.isUnitOverdue(status.recipientRound())
                 || (chain.getDecidedHeight() > status.certifiedHeight()

@@ -26,6 +26,11 @@ public class NativeSignatureSchemes extends NativeKeyDecoder implements Signatur
     }
 
     @Override
+    public boolean verifySignatures(VerifyingKey key, List<byte[]> messages, List<byte[]> signatures) {
+        return BlsKeys.verifyBatch(key, messages, signatures);
+    }
+
+    @Override
     public boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares) {
         return BlsKeys.verifySum(keys, message, shares);
     }

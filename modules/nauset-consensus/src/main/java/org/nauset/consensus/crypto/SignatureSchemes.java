@@ -20,6 +20,9 @@ public interface SignatureSchemes extends KeyDecoder {
      */
     byte[] combineShares(int[] signerIndexes, byte[][] shares);
 
+    /** True if each signature is valid for the message at its index, under one BLS key. It takes one pairing. */
+    boolean verifySignatures(VerifyingKey key, List<byte[]> messages, List<byte[]> signatures);
+
     /** Verifies the sum of shares under the sum of their BLS keys. False proves a share invalid; true proves none valid. */
     boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares);
 }

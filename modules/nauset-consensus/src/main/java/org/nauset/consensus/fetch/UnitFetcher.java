@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
@@ -17,6 +16,7 @@ import org.nauset.consensus.dag.PendingUnit;
 import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.fork.ForkFetchPolicy;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.UnitMessage;
@@ -69,7 +69,7 @@ public final class UnitFetcher {
     private final PendingUnits pendingUnits;
     private final ParentResolver resolver;
     private final WithholdingDetector withholding;
-    private final IntPredicate isForker;
+    private final ForkFetchPolicy forkPolicy;
     private final CorePorts ports;
     private final DeliveryTracker deliveries;
     private final QueueingDelay queueingDelay;
@@ -87,10 +87,10 @@ public final class UnitFetcher {
             UnitGraph graph,
             PendingUnits pendingUnits,
             ParentResolver resolver,
-            IntPredicate isForker,
+            ForkFetchPolicy forkPolicy,
             DeliveryTracker deliveries) {
         withholding = new WithholdingDetector(context.getValidatorCount());
-        this.isForker = isForker;
+        this.forkPolicy = forkPolicy;
         this.graph = graph;
         this.pendingUnits = pendingUnits;
         this.resolver = resolver;
@@ -272,6 +272,7 @@ public final class UnitFetcher {
                     .get(Math.floorMod(descentCount++, missing.pendingParents().size()));
             missing = resolver.findMissingParents(anchor);
         }
+        missing = forkPolicy.takeDueParents(anchor, missing);
         List<Slot> slots = missing.absentSlots().stream()
                 .filter(slot -> !isClaimed(slot) && nowMillis >= getFetchMillis(unit, slot))
                 .toList();
@@ -279,8 +280,9 @@ public final class UnitFetcher {
             return false;
         }
         // Each peer may have linked another variant of a forker's unit, so a reply for that slot replaces no other.
-        List<Slot> unforkedSlots =
-                slots.stream().filter(slot -> !isForker.test(slot.creator())).toList();
+        List<Slot> unforkedSlots = slots.stream()
+                .filter(slot -> !forkPolicy.isForker(slot.creator()))
+                .toList();
         OpenRequest request = new OpenRequest(
                 anchor.getReference(),
                 unforkedSlots,
@@ -290,7 +292,9 @@ public final class UnitFetcher {
         BitSet missingCreators = collectCreators(slots);
         if (missing.needsParentList()) {
             // The list will probably name another variant, which would cost a second round trip.
-            anchor.getHeader().strongParentCreators().stream().filter(isForker).forEach(missingCreators::set);
+            anchor.getHeader().strongParentCreators().stream()
+                    .filter(forkPolicy::isForker)
+                    .forEach(missingCreators::set);
         }
         List<FetchRequest.Holding> holdings = listHoldings();
         // A slot that is already requested counts as pending, so that two peers do not send it.

@@ -9,6 +9,7 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.ServingBudget;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
@@ -24,8 +25,6 @@ final class UnitPusher {
     private static final long WRITE_COST_BYTES = 16 << 10;
     /** Pushing stops at this debt, so that the peer's requests are still answered. */
     private static final long MAX_DEBT_BYTES = FetchServer.BURST_BYTES / 4;
-    /** A fork stops the rounds, so only this many own units can link it. */
-    private static final int FORK_CHILD_ROUNDS = 2;
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -71,7 +70,7 @@ final class UnitPusher {
     /** Sends the certificate of an own alert, followed by those of its units that the newest own units link. */
     void pushVariants(AlertCertificate certificate) {
         int ownIndex = context.getOwnIndex();
-        long lowestRound = graph.getNewestRound(ownIndex) - FORK_CHILD_ROUNDS;
+        long lowestRound = graph.getNewestRound(ownIndex) - AlertSender.RECENT_ROUND_COUNT;
         recipientsByVariant.keySet().removeIf(variant -> variant.round() < lowestRound);
         Bytes encodedCertificate = certificate.encode();
         BitSet certifiedPeers = new BitSet();

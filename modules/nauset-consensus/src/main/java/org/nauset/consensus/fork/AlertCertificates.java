@@ -3,9 +3,10 @@ package org.nauset.consensus.fork;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
@@ -36,10 +37,11 @@ public final class AlertCertificates {
 
     private final NavigableMap<UnitReference, AlertCertificate> certificatesByUnit = new TreeMap<>();
 
-    /** The certificates that workers are verifying, each with the peer that sent it first. */
+    /** The certificates that await a verdict, each with the peer that sent it first. */
     private final Map<AlertCertificate, Integer> unverified = new LinkedHashMap<>();
 
     private final BitSet forgingPeers = new BitSet();
+    private boolean isVerifying;
 
     /** @param verdictListener runs after each verification, whatever its result */
     public AlertCertificates(CoreContext context, UnitGraph graph, ForkRegistry forks, Runnable verdictListener) {
@@ -63,21 +65,11 @@ public final class AlertCertificates {
     public void handleCertificate(int peer, AlertCertificate certificate) {
         if (forgingPeers.get(peer)
                 || Collections.frequency(unverified.values(), peer) >= MAX_UNVERIFIED_PER_PEER
-                || certificate.alert().units().reversed().stream().noneMatch(this::lacksCertificate)
+                || !isNeeded(certificate)
                 || unverified.putIfAbsent(certificate, peer) != null) {
             return;
         }
-        context.ports()
-                .tasks()
-                .runTask(TaskRunner.Priority.VERIFICATION, () -> verifyCertificate(certificate), alertDigest -> {
-                    unverified.remove(certificate);
-                    if (alertDigest.isPresent()) {
-                        storeCertificate(alertDigest.get(), certificate);
-                    } else {
-                        forgingPeers.set(peer);
-                    }
-                    verdictListener.run();
-                });
+        startVerification();
     }
 
     /** A verified certificate that lists the unit. */
@@ -120,14 +112,52 @@ public final class AlertCertificates {
         certificate.alert().units().forEach(unit -> certificatesByUnit.putIfAbsent(unit, certificate));
     }
 
-    /** Runs on a worker. Returns the digest of the alert, or empty if the signature is invalid. */
-    private Optional<Digest> verifyCertificate(AlertCertificate certificate) {
+    /** One task runs at a time, so the certificates that arrive meanwhile share one pairing. */
+    private void startVerification() {
+        if (isVerifying || unverified.isEmpty()) {
+            return;
+        }
+        isVerifying = true;
+        List<AlertCertificate> batch = List.copyOf(unverified.keySet());
+        context.ports().tasks().runTask(TaskRunner.Priority.CRITICAL, () -> selectValidCertificates(batch), valid -> {
+            isVerifying = false;
+            valid.forEach(this::storeCertificate);
+            for (AlertCertificate certificate : batch) {
+                int peer = Objects.requireNonNull(unverified.remove(certificate));
+                if (valid.size() < batch.size() && !valid.containsValue(certificate)) {
+                    forgingPeers.set(peer);
+                }
+            }
+            unverified.entrySet().removeIf(entry -> forgingPeers.get(entry.getValue()) || !isNeeded(entry.getKey()));
+            startVerification();
+            verdictListener.run();
+        });
+    }
+
+    private boolean isNeeded(AlertCertificate certificate) {
+        return certificate.alert().units().reversed().stream().anyMatch(this::lacksCertificate);
+    }
+
+    /** Runs on a worker. The keys are the digests of the alerts. */
+    private Map<Digest, AlertCertificate> selectValidCertificates(List<AlertCertificate> batch) {
         ClusterContext cluster = context.cluster();
-        Digest alertDigest = certificate.alert().computeDigest();
-        byte[] message = Alert.createSignedMessage(cluster.getEpochSigningContext(), alertDigest);
-        return cluster.getCheckpointKey()
-                        .verify(message, certificate.signature().toByteArray())
-                ? Optional.of(alertDigest)
-                : Optional.empty();
+        List<Digest> digests = batch.stream()
+                .map(certificate -> certificate.alert().computeDigest())
+                .toList();
+        List<byte[]> messages = digests.stream()
+                .map(digest -> Alert.createSignedMessage(cluster.getEpochSigningContext(), digest))
+                .toList();
+        List<byte[]> signatures = batch.stream()
+                .map(certificate -> certificate.signature().toByteArray())
+                .toList();
+        boolean areAllValid = batch.size() > 1
+                && cluster.getSchemes().verifySignatures(cluster.getCheckpointKey(), messages, signatures);
+        Map<Digest, AlertCertificate> valid = new LinkedHashMap<>();
+        for (int index = 0; index < batch.size(); index++) {
+            if (areAllValid || cluster.getCheckpointKey().verify(messages.get(index), signatures.get(index))) {
+                valid.put(digests.get(index), batch.get(index));
+            }
+        }
+        return valid;
     }
 }

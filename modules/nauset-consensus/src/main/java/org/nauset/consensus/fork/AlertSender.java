@@ -1,17 +1,20 @@
 package org.nauset.consensus.fork;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
+import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.threshold.ShareCombiner;
 import org.nauset.protocol.encoding.Bytes;
@@ -24,11 +27,13 @@ import org.nauset.protocol.unit.UnitReference;
  * See journal/fork-alerts.md.
  */
 public final class AlertSender {
-    /** Proofs of simultaneous forks arrive within about two such intervals. The first alert leaves at once. */
-    private static final long ALERT_INTERVAL_MILLIS = 40;
+    /** A fork stops the rounds, so peers lack only units that are at most this far below the newest own one. */
+    public static final int RECENT_ROUND_COUNT = 2;
 
-    /** About the longest round trip. An alert that is still uncertified then may lack a quorum. */
-    private static final long CERTIFICATION_MILLIS = 400;
+    /** Alerts are at least this far apart, and 1 ms per validator, because their cost grows with the validator count. */
+    private static final long MIN_ALERT_INTERVAL_MILLIS = 40;
+    /** The longest round trip between busy validators. An alert that is still uncertified then may lack a quorum. */
+    private static final long CERTIFICATION_MILLIS = 800;
 
     private static final String KEY_PREFIX = "alert/";
 
@@ -48,6 +53,9 @@ public final class AlertSender {
 
     private final BitSet unsyncedForkers = new BitSet();
     private final List<AlertCertificate> newCertificates = new ArrayList<>();
+    /** By forker, until when peers are expected to push its units, once the own alert is certified. */
+    private final long[] pushDeadlinesMillis;
+
     private long nextAlertMillis = Long.MIN_VALUE;
 
     public AlertSender(
@@ -60,6 +68,8 @@ public final class AlertSender {
         this.graph = graph;
         this.forks = forks;
         this.certificates = certificates;
+        pushDeadlinesMillis = new long[context.getValidatorCount()];
+        Arrays.fill(pushDeadlinesMillis, Long.MIN_VALUE);
         combiner = new ShareCombiner(
                 context.cluster().getCheckpointThresholdKey(),
                 context.cluster().getSchemes(),
@@ -85,7 +95,7 @@ public final class AlertSender {
         if (context.getNowMillis() < nextAlertMillis) {
             return nextAlertMillis;
         }
-        nextAlertMillis = context.getNowMillis() + ALERT_INTERVAL_MILLIS;
+        nextAlertMillis = context.getNowMillis() + Math.max(MIN_ALERT_INTERVAL_MILLIS, context.getValidatorCount());
         List<UnitReference> units = new ArrayList<>();
         for (int forker : listNewForkers().stream().toArray()) {
             examinedForkers.set(forker);
@@ -98,6 +108,13 @@ public final class AlertSender {
         }
         sendAlert(units);
         return Long.MAX_VALUE;
+    }
+
+    /** Covers an own unit that becomes durable after the alert, or that links a muted creator because a quorum needs it. */
+    public void handleAdmittedUnit(AdmittedUnit unit) {
+        if (unit.getReference().creator() == context.getOwnIndex()) {
+            broadcastParentList(unit, examinedForkers);
+        }
     }
 
     /** True if an alert that should be certified by now lacks this peer's share. */
@@ -121,12 +138,17 @@ public final class AlertSender {
 
     /** True if a certificate for units of one of these creators is expected within a round trip. */
     public boolean isAwaitingCertificate(BitSet creators) {
-        long oldestMillis = context.getNowMillis() - CERTIFICATION_MILLIS;
-        return listNewForkers().intersects(creators)
-                || unsyncedForkers.intersects(creators)
-                || openAlerts.values().stream()
-                        .anyMatch(open -> open.createdMillis() > oldestMillis
-                                && open.forkers().intersects(creators));
+        return listUncertifiedForkers().intersects(creators);
+    }
+
+    /** The forkers whose units peers are about to push. Their alerts take about as long as the own one. */
+    BitSet listPushedForkers() {
+        BitSet forkers = listUncertifiedForkers();
+        long nowMillis = context.getNowMillis();
+        examinedForkers.stream()
+                .filter(forker -> nowMillis < pushDeadlinesMillis[forker])
+                .forEach(forkers::set);
+        return forkers;
     }
 
     /** Returns the own alerts that were certified since the previous call. */
@@ -143,6 +165,24 @@ public final class AlertSender {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::closeAlert);
+    }
+
+    private BitSet listUncertifiedForkers() {
+        BitSet forkers = listNewForkers();
+        forkers.or(unsyncedForkers);
+        for (OpenAlert open : openAlerts.values()) {
+            if (context.getNowMillis() < open.createdMillis() + CERTIFICATION_MILLIS) {
+                forkers.or(open.forkers());
+            }
+        }
+        return forkers;
+    }
+
+    /** A peer with another variant cannot match the control hash. The list also exposes forks that nobody has proven yet. */
+    private void broadcastParentList(@Nullable AdmittedUnit ownUnit, BitSet forkers) {
+        if (ownUnit != null && ownUnit.getHeader().strongParentCreators().intersects(forkers)) {
+            context.outbox().broadcast(new FetchReply(ownUnit.getReference(), ownUnit.getStrongParentDigests()));
+        }
     }
 
     private List<Alert> listUnsignedAlerts(int peer, long beforeMillis) {
@@ -178,6 +218,7 @@ public final class AlertSender {
 
     private void sendAlert(List<UnitReference> units) {
         if (units.isEmpty()) {
+            forks.broadcastNewProofs();
             return;
         }
         Alert alert = new Alert(context.getOwnIndex(), units.stream().sorted().toList());
@@ -188,20 +229,29 @@ public final class AlertSender {
         // Peers sign few alerts per forker. A restart without this record would produce another.
         context.ports().store().requestSync(() -> {
             unsyncedForkers.andNot(forkers);
-            context.ports().network().broadcast(alert);
+            forks.broadcastNewProofs();
+            context.outbox().broadcast(alert);
+            long newestRound = graph.getNewestRound(context.getOwnIndex());
+            for (long round = newestRound - RECENT_ROUND_COUNT + 1; round <= newestRound; round++) {
+                broadcastParentList(graph.findFirstUnit(round, context.getOwnIndex()), forkers);
+            }
             collectShares(alert, digest, forkers);
         });
     }
 
     private void collectShares(Alert alert, Digest digest, BitSet forkers) {
         byte[] message = Alert.createSignedMessage(context.cluster().getEpochSigningContext(), digest);
+        long startMillis = context.getNowMillis();
         ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
             AlertCertificate certificate = new AlertCertificate(alert, signature);
             certificates.storeCertificate(digest, certificate);
             newCertificates.add(certificate);
             closeAlert(digest);
+            long nowMillis = context.getNowMillis();
+            long deadlineMillis = nowMillis + Math.min(nowMillis - startMillis, CERTIFICATION_MILLIS);
+            forkers.stream().forEach(forker -> pushDeadlinesMillis[forker] = deadlineMillis);
         });
-        openAlerts.put(digest, new OpenAlert(alert, forkers, collector, context.getNowMillis()));
+        openAlerts.put(digest, new OpenAlert(alert, forkers, collector, startMillis));
         collector.addShare(
                 context.getOwnIndex(),
                 Bytes.wrap(context.keys().checkpointShareKey().sign(message)));

@@ -1,16 +1,19 @@
 package org.nauset.consensus.fork;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.unit.ForkProof;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,15 +22,20 @@ import org.slf4j.LoggerFactory;
 public final class ForkRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(ForkRegistry.class);
     private static final String KEY_PREFIX = "fork/";
+    /** A status that lacks a proof for this long has probably not just crossed it. */
+    private static final long DELIVERY_TIMEOUT_MILLIS = 1000;
 
-    private final int ownIndex;
+    private final CoreContext context;
     private final CorePorts ports;
     private final NavigableMap<Integer, ForkProof> proofs = new TreeMap<>();
     private final BitSet forkers = new BitSet();
+    private final BitSet forgingPeers = new BitSet();
+    private final List<ForkProof> unsentProofs = new ArrayList<>();
+    private long provenMillis = Long.MIN_VALUE;
 
-    public ForkRegistry(int ownIndex, CorePorts ports) {
-        this.ownIndex = ownIndex;
-        this.ports = ports;
+    public ForkRegistry(CoreContext context) {
+        this.context = context;
+        ports = context.ports();
     }
 
     /** The proofs among a store's safety records, by ascending forker. */
@@ -43,13 +51,36 @@ public final class ForkRegistry {
         readProofs(safetyRecords).forEach(this::muteForker);
     }
 
-    /** Persists and broadcasts the verified proof of a new forker, and mutes it. */
+    /** True if a peer's proof is valid and names a new forker. After an invalid one, that peer's proofs are ignored. */
+    public boolean verifyNewProof(int peer, ForkProof proof) {
+        if (isMuted(proof.getForker()) || forgingPeers.get(peer)) {
+            return false;
+        }
+        try {
+            proof.verifyProof(
+                    context.cluster().getEpochSigningContext(),
+                    context.cluster().getValidatorKeys());
+            return true;
+        } catch (MalformedException e) {
+            LOGGER.warn("validator={} sent an invalid fork proof: {}", peer, e.getMessage());
+            forgingPeers.set(peer);
+            return false;
+        }
+    }
+
+    /** Persists the verified proof of a new forker, and mutes it. The proof is broadcast with the next alert. */
     public void addProof(ForkProof proof) {
         ByteWriter writer = new ByteWriter();
         proof.write(writer);
         ports.store().putSafetyRecord(KEY_PREFIX + proof.getForker(), writer.toBytes());
         muteForker(proof);
-        ports.network().broadcast(new ForkProofMessage(proof));
+        unsentProofs.add(proof);
+        provenMillis = context.getNowMillis();
+    }
+
+    void broadcastNewProofs() {
+        unsentProofs.forEach(proof -> context.outbox().broadcast(new ForkProofMessage(proof)));
+        unsentProofs.clear();
     }
 
     /** Sends the proofs that a peer's status lacks. */
@@ -61,8 +92,9 @@ public final class ForkRegistry {
         });
     }
 
-    public boolean hasMissingProof(BitSet knownForkers) {
-        return !forkers.stream().allMatch(knownForkers::get);
+    public boolean isProofOverdue(BitSet knownForkers) {
+        return context.getNowMillis() >= provenMillis + DELIVERY_TIMEOUT_MILLIS
+                && !forkers.stream().allMatch(knownForkers::get);
     }
 
     public boolean isMuted(int validatorIndex) {
@@ -86,7 +118,7 @@ public final class ForkRegistry {
         proofs.put(forker, proof);
         forkers.set(forker);
         long round = proof.first().getHeader().round();
-        if (forker == ownIndex) {
+        if (forker == context.getOwnIndex()) {
             LOGGER.error(
                     "this validator is muted by its peers: its keys signed two units for round={}. Stop every process with these keys, and keep their data and logs",
                     round);

@@ -14,7 +14,8 @@ import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Decodes peer frames and checks indexes and Ed25519 signatures. Thread-safe, so this work stays off the consensus
- * thread. Threshold signatures cost thirty times more and are checked later, only where they are needed.
+ * thread. Threshold signatures cost thirty times more, and every peer sends each fork proof, so those are checked later,
+ * only where they are needed.
  */
 public final class MessageVerifier {
     private final ClusterContext cluster;
@@ -46,8 +47,7 @@ public final class MessageVerifier {
                 Stream.of(reply.senderHeader(), reply.requesterHeader())
                         .filter(Objects::nonNull)
                         .forEach(this::verifyHeader);
-            case ForkProofMessage(ForkProof proof) ->
-                proof.verifyProof(cluster.getEpochSigningContext(), cluster.getValidatorKeys());
+            case ForkProofMessage(ForkProof proof) -> proof.checkStructure(cluster.getValidatorCount());
             case Alert alert -> checkAlert(alert);
             case AlertCertificate certificate -> checkAlert(certificate.alert());
             default -> {}

@@ -1,8 +1,10 @@
 package org.nauset.protocol.crypto;
 
 import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
@@ -25,6 +27,8 @@ public final class BlsKeys {
 
     private static final int COMPRESSED_FLAG = 0x80;
     private static final int INFINITY_FLAG = 0x40;
+
+    private static final SecureRandom WEIGHT_RANDOM = new SecureRandom();
 
     private BlsKeys() {}
 
@@ -80,6 +84,25 @@ public final class BlsKeys {
         return new NativeVerifyingKey(keySum.to_affine()).verify(message, signatureSum.compress());
     }
 
+    /**
+     * Verifies each signature for the message at its index, under a key of {@link #decodeVerifyingKey}. Random weights keep
+     * errors from cancelling, so an invalid batch passes with a probability of 2^-62.
+     */
+    public static boolean verifyBatch(VerifyingKey key, List<byte[]> messages, List<byte[]> signatures) {
+        P1 hashSum = new P1();
+        P1 signatureSum = new P1();
+        for (int index = 0; index < messages.size(); index++) {
+            P1_Affine point = decodeSignature(signatures.get(index));
+            if (point == null) {
+                return false;
+            }
+            BigInteger weight = BigInteger.valueOf(WEIGHT_RANDOM.nextLong(1, Long.MAX_VALUE));
+            hashSum.add(new P1().hash_to(messages.get(index), CIPHERSUITE).mult(weight));
+            signatureSum.add(new P1(point).mult(weight));
+        }
+        return ((NativeVerifyingKey) key).checkPairing(hashSum.to_affine(), signatureSum.to_affine());
+    }
+
     /** Loads the native library into this class loader. */
     public static void loadLibrary() {
         P1.generator();
@@ -93,6 +116,21 @@ public final class BlsKeys {
     /** Checks only the flags of the encoding. */
     public static boolean isCompressedFinitePoint(byte[] encodedPoint) {
         return (encodedPoint[0] & (COMPRESSED_FLAG | INFINITY_FLAG)) == COMPRESSED_FLAG;
+    }
+
+    /** Returns null unless signature encodes a finite point of G1. */
+    private static @Nullable P1_Affine decodeSignature(byte[] signature) {
+        if (signature.length != SIGNATURE_SIZE_BYTES || !isCompressedFinitePoint(signature)) {
+            return null;
+        }
+        P1_Affine point;
+        try {
+            point = new P1_Affine(signature);
+        } catch (RuntimeException e) {
+            return null;
+        }
+        // The pairing ignores a torsion component. With this check, each message has exactly one valid signature.
+        return point.in_group() ? point : null;
     }
 
     private record NativeSigningKey(SecretKey secretKey) implements SigningKey {
@@ -112,24 +150,16 @@ public final class BlsKeys {
 
         @Override
         public boolean verify(byte[] message, byte[] signature) {
-            if (signature.length != SIGNATURE_SIZE_BYTES || !isCompressedFinitePoint(signature)) {
-                return false;
-            }
-            P1_Affine point;
-            try {
-                point = new P1_Affine(signature);
-            } catch (RuntimeException e) {
-                return false;
-            }
-            // The pairing ignores a torsion component. With this check, each message has exactly one valid signature.
-            if (!point.in_group()) {
-                return false;
-            }
+            P1_Affine point = decodeSignature(signature);
+            return point != null
+                    && checkPairing(new P1().hash_to(message, CIPHERSUITE).to_affine(), point);
+        }
+
+        boolean checkPairing(P1_Affine messageHash, P1_Affine point) {
             // e(H(message), publicKey) * e(signature, -generator) = 1. Unlike core_verify, this runs one Miller loop
             // for both pairs and does not repeat the subgroup check of the key.
             Pairing pairing = new Pairing(true, CIPHERSUITE);
-            pairing.raw_aggregate(
-                    publicKey, new P1().hash_to(message, CIPHERSUITE).to_affine());
+            pairing.raw_aggregate(publicKey, messageHash);
             pairing.raw_aggregate(NEGATED_GENERATOR, point);
             return pairing.as_fp12().final_exp().is_one();
         }

@@ -27,16 +27,21 @@ public record ForkProof(SignedHeader first, SignedHeader second) {
      * @throws MalformedException with the reason, if this proves nothing
      */
     public void verifyProof(SigningContext context, List<VerifyingKey> validatorKeys) {
+        checkStructure(validatorKeys.size());
+        VerifyingKey key = validatorKeys.get(getForker());
+        if (!first.verifySignature(context, key) || !second.verifySignature(context, key)) {
+            throw new MalformedException("a header is not signed by creator=" + getForker());
+        }
+    }
+
+    /** All checks of {@link #verifyProof} but the signatures. */
+    public void checkStructure(int validatorCount) {
         UnitReference left = first.getReference();
         UnitReference right = second.getReference();
         if (left.creator() != right.creator() || left.round() != right.round() || left.equals(right)) {
             throw new MalformedException(
                     "first=" + left + " and second=" + right + "; expected one creator, one round and two digests");
         }
-        MalformedException.checkRange("creator", left.creator(), 0, validatorKeys.size() - 1L);
-        VerifyingKey key = validatorKeys.get(left.creator());
-        if (!first.verifySignature(context, key) || !second.verifySignature(context, key)) {
-            throw new MalformedException("a header is not signed by creator=" + left.creator());
-        }
+        MalformedException.checkRange("creator", left.creator(), 0, validatorCount - 1L);
     }
 }

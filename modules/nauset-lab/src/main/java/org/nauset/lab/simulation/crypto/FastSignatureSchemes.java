@@ -118,6 +118,12 @@ public class FastSignatureSchemes implements SignatureSchemes {
     }
 
     @Override
+    public boolean verifySignatures(VerifyingKey key, List<byte[]> messages, List<byte[]> signatures) {
+        return IntStream.range(0, messages.size())
+                .allMatch(index -> key.verify(messages.get(index), signatures.get(index)));
+    }
+
+    @Override
     public boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares) {
         return IntStream.range(0, keys.size()).allMatch(index -> keys.get(index).verify(message, shares.get(index)));
     }

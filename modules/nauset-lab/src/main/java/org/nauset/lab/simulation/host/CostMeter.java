@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
@@ -19,6 +20,7 @@ public final class CostMeter {
 
     private static final long PAIRING_MICROS = 2000;
     private static final long SHARE_SIGNING_MICROS = 300;
+    private static final long BATCHED_SIGNATURE_MICROS = 350;
     private static final long COMBINED_SHARE_MICROS = 65;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -101,9 +103,21 @@ public final class CostMeter {
         }
 
         @Override
+        public boolean verifySignatures(VerifyingKey key, List<byte[]> messages, List<byte[]> signatures) {
+            return chargeCheck(
+                    PAIRING_MICROS + BATCHED_SIGNATURE_MICROS * messages.size(),
+                    () -> super.verifySignatures(key, messages, signatures));
+        }
+
+        @Override
         public boolean verifyShareSum(List<VerifyingKey> keys, byte[] message, List<byte[]> shares) {
-            long totalMicros = signatureMicros + PAIRING_MICROS;
-            boolean isValid = super.verifyShareSum(keys, message, shares);
+            return chargeCheck(PAIRING_MICROS, () -> super.verifyShareSum(keys, message, shares));
+        }
+
+        /** Charges costMicros in place of the single verifications that check performs. */
+        private boolean chargeCheck(long costMicros, BooleanSupplier check) {
+            long totalMicros = signatureMicros + costMicros;
+            boolean isValid = check.getAsBoolean();
             signatureMicros = totalMicros;
             return isValid;
         }

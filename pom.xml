@@ -13,6 +13,7 @@
   <modules>
     <module>modules/nauset-protocol</module>
     <module>modules/nauset-client</module>
+    <module>modules/nauset-gateway</module>
     <module>modules/nauset-consensus</module>
     <module>modules/nauset-storage</module>
     <module>modules/nauset-validator</module>

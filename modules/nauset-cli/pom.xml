@@ -23,6 +23,16 @@
       <artifactId>nauset-validator</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-server</artifactId>
+      <version>12.1.15</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

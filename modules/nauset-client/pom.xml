@@ -60,6 +60,22 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <!-- The durable gateway's tests reuse the fake cluster. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <!-- The library that applications get: one jar with private copies of the dependencies that frameworks also manage. -->
     <profile>

@@ -75,7 +75,8 @@ exec_nauset() {
   case "${1:-} ${2:-}" in
     "validator run") profile=validator ;;
     "submit "* | "tail "* | "receipt "*) profile=stream ;;
-    "audit "*) profile=audit ;;
+    "gateway serve") profile=gateway ;;
+    "audit "* | "export "*) profile=audit ;;
   esac
   JVM_OPTIONS=("@$options_directory/$profile.options")
   cache_file=$(find_aot_cache "$library_directory")

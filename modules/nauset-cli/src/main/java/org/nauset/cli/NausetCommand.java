@@ -13,6 +13,7 @@ import org.nauset.cli.cluster.ClusterCommand;
 import org.nauset.cli.demo.DemoCommand;
 import org.nauset.cli.enrolment.ClientCommand;
 import org.nauset.cli.enrolment.MemberCommand;
+import org.nauset.cli.gateway.GatewayCommand;
 import org.nauset.cli.validator.ValidatorCommand;
 import org.nauset.validator.config.SoftwareVersion;
 import org.nauset.validator.runtime.LibraryPreloader;
@@ -34,6 +35,7 @@ public final class NausetCommand {
             ValidatorCommand.class,
             ClientCommand.class,
             MemberCommand.class,
+            GatewayCommand.class,
             SubmitCommand.class,
             TailCommand.class,
             StatusCommand.class,
@@ -45,12 +47,13 @@ public final class NausetCommand {
     private NausetCommand() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length == 0 || !arguments[0].equals("validator")) {
-            // logback.xml reads this property. Only a validator reports its normal operation.
+        if (arguments.length == 0 || !List.of("validator", "gateway").contains(arguments[0])) {
+            // logback.xml reads this property. Only a service reports its normal operation.
             System.setProperty("nauset.log.default", "WARN");
         }
         if (arguments.length > 0
-                && List.of("submit", "tail", "status", "member").contains(arguments[0])) {
+                && List.of("submit", "tail", "status", "member", "gateway", "export")
+                        .contains(arguments[0])) {
             LibraryPreloader.startPreloading();
         }
         System.exit(runCommand(arguments));

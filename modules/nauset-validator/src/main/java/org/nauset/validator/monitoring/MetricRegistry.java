@@ -40,8 +40,14 @@ public final class MetricRegistry implements AutoCloseable {
 
     /** @param name without the suffix _seconds */
     public Timer addHistogram(String name, String description, double... bucketMillis) {
+        return addHistogram(name, description, List.of(), bucketMillis);
+    }
+
+    /** @param labels alternating names and values */
+    public Timer addHistogram(String name, String description, List<String> labels, double... bucketMillis) {
         return Timer.builder(PREFIX + name)
                 .description(description)
+                .tags(labels.toArray(String[]::new))
                 .serviceLevelObjectives(Arrays.stream(bucketMillis)
                         .mapToObj(millis -> Duration.ofNanos(Math.round(millis * 1e6)))
                         .toArray(Duration[]::new))

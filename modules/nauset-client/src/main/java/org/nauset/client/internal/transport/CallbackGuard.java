@@ -24,7 +24,7 @@ public final class CallbackGuard {
     }
 
     /** The threads are daemons. */
-    static ThreadFactory createThreadFactory(String poolName) {
+    public static ThreadFactory createThreadFactory(String poolName) {
         return new DefaultThreadFactory(poolName, true) {
             @Override
             protected Thread newThread(Runnable task, String name) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A future for the application. Waiting for it in a callback fails instead of deadlocking. */
 public final class GuardedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
-    private GuardedFuture() {}
+    public GuardedFuture() {}
 
     /** Completing or cancelling the result does not affect source. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback passes the failure on.

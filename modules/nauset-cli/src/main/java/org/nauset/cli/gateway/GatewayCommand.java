@@ -1,0 +1,97 @@
+package org.nauset.cli.gateway;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.ConfigOption;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.gateway.DurableGateway;
+import org.nauset.gateway.JournalSettings;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.file.NetworkAddress;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nauset gateway}. */
+@Command(name = "gateway", description = "Runs a durable gateway for applications that use HTTP.")
+public final class GatewayCommand {
+    static final class ServeOptions {
+        @Mixin
+        ConfigOption configOption;
+
+        @Option(
+                names = "--state-dir",
+                required = true,
+                paramLabel = "D",
+                description = "Holds the bearer token and the SQLite journal.")
+        Path stateDirectory;
+
+        @Option(
+                names = "--listen",
+                paramLabel = "HOST:PORT",
+                defaultValue = "127.0.0.1:7080",
+                description = "Default: 127.0.0.1:7080. Any other than a loopback address needs TLS.")
+        String listenAddress;
+
+        @Option(
+                names = "--journal-url",
+                paramLabel = "URL",
+                description = "A jdbc:postgresql: URL, in place of the SQLite journal.")
+        @Nullable
+        String journalUrl;
+
+        @Option(
+                names = "--key-retention-hours",
+                paramLabel = "H",
+                description = "How long a key is remembered after its outcome. Default: 168.")
+        int keyRetentionHours = (int) JournalSettings.DEFAULT_KEY_RETENTION.toHours();
+
+        @ArgGroup(exclusive = false)
+        @Nullable
+        TlsFiles tlsFiles;
+    }
+
+    static final class TlsFiles {
+        @Option(
+                names = "--tls-certificate",
+                required = true,
+                paramLabel = "FILE",
+                description = "The PEM certificate chain.")
+        Path certificateFile;
+
+        @Option(
+                names = "--tls-key",
+                required = true,
+                paramLabel = "FILE",
+                description = "Its unencrypted PEM private key.")
+        Path keyFile;
+    }
+
+    @Command(
+            name = "serve",
+            description = "Submits each idempotency key exactly once, over HTTP. Runs in the foreground.")
+    void serveRequests(@Mixin ServeOptions options) throws Exception {
+        JournalSettings journal = (options.journalUrl == null
+                        ? JournalSettings.createForSqlite(options.stateDirectory.resolve("journal.sqlite"))
+                        : JournalSettings.createForPostgres(options.journalUrl))
+                .withKeyRetention(Duration.ofHours(options.keyRetentionHours));
+        ClientConfig config = ClientConfig.read(options.configOption.getFile());
+        // The port is bound first, so that an instance that cannot serve never takes the journal.
+        try (GatewayServer server = new GatewayServer(NetworkAddress.parse(options.listenAddress), options.tlsFiles);
+                ClientContext context = ClientContext.open(config)) {
+            Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
+            BearerToken token = BearerToken.readOrCreate(options.stateDirectory);
+            try (DurableGateway gateway =
+                    DurableGateway.open(context, credentials, GatewaySettings.fromConfig(config), journal)) {
+                server.startServing(new GatewayHandler(gateway, token));
+                System.err.println("Listening on " + server.getUrl());
+                gateway.waitForTermination().get();
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package org.nauset.cli.gateway;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
+import org.nauset.protocol.file.NetworkAddress;
+
+/** The HTTP/1.1 listener. Each request runs on a virtual thread. */
+final class GatewayServer implements AutoCloseable {
+    /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
+    private static final int MAX_CONNECTION_COUNT = 16_384;
+    /** Above the longest wait of a request. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(120);
+
+    private final Server server;
+    private final ServerConnector connector;
+    private final String url;
+
+    /** Binds address. Connections wait until {@link #startServing}. */
+    GatewayServer(NetworkAddress address, GatewayCommand.@Nullable TlsFiles tlsFiles) throws IOException {
+        InetSocketAddress resolved = address.resolveAddress();
+        if (resolved.isUnresolved()) {
+            throw new CommandException("listen=" + address + ": the host is unknown");
+        }
+        if (tlsFiles == null && !resolved.getAddress().isLoopbackAddress()) {
+            throw new CommandException("listen=" + address
+                    + " is not a loopback address, so it needs TLS; expected --tls-certificate and --tls-key");
+        }
+        QueuedThreadPool threads = new QueuedThreadPool();
+        threads.setName("nauset-http");
+        threads.setReservedThreads(0);
+        threads.setVirtualThreadsExecutor(Thread::startVirtualThread);
+        server = new Server(threads);
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        // A load balancer's probe names no host of the certificate.
+        http.addCustomizer(new SecureRequestCustomizer(false));
+        // Each connection would otherwise keep a header cache of about 100 KB.
+        http.setHeaderCacheSize(0);
+        connector = new ServerConnector(
+                server, tlsFiles == null ? null : loadTlsFiles(tlsFiles), new HttpConnectionFactory(http));
+        connector.setHost(resolved.getAddress().getHostAddress());
+        connector.setPort(address.port());
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
+        server.addConnector(connector);
+        server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
+        try {
+            connector.open();
+        } catch (IOException exception) {
+            throw new CommandException(
+                    "cannot bind listen=" + address, Objects.requireNonNullElse(exception.getCause(), exception));
+        }
+        url = (tlsFiles == null ? "http://" : "https://")
+                + new NetworkAddress(address.host(), connector.getLocalPort());
+    }
+
+    void startServing(Handler handler) throws Exception {
+        server.setHandler(handler);
+        server.setErrorHandler(GatewayHandler::handleProtocolError);
+        server.start();
+    }
+
+    String getUrl() {
+        return url;
+    }
+
+    @Override
+    public void close() {
+        LifeCycle.stop(server);
+        connector.close();
+    }
+
+    private static SslContextFactory.Server loadTlsFiles(GatewayCommand.TlsFiles files) throws SSLException {
+        JdkSslContext context =
+                (JdkSslContext) SslContextBuilder.forServer(files.certificateFile.toFile(), files.keyFile.toFile())
+                        .sslProvider(SslProvider.JDK)
+                        .build();
+        SslContextFactory.Server factory = new SslContextFactory.Server();
+        factory.setSslContext(context.context());
+        return factory;
+    }
+}

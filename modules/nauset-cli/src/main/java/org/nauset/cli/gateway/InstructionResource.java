@@ -1,0 +1,204 @@
+package org.nauset.cli.gateway;
+
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.gateway.DurableGateway;
+import org.nauset.gateway.DurableSubmission;
+import org.nauset.gateway.KeyConflictException;
+import org.nauset.protocol.encoding.Bytes;
+
+/** {@code /v1/instructions/{idempotency_key}}. Thread-safe; a request blocks its thread. */
+final class InstructionResource {
+    static final String PATH_PREFIX = "/v1/instructions/";
+    static final List<String> METHODS = List.of("PUT", "GET", "DELETE");
+
+    private static final int DEFAULT_WAIT_SECONDS = 5;
+    private static final int MAX_WAIT_SECONDS = 60;
+    private static final int JOURNAL_TIMEOUT_SECONDS = 10;
+    /** A client that sends its whole body before it reads would get a reset in place of the 413. */
+    private static final long MAX_DISCARDED_BYTES = 16 << 20;
+
+    record InstructionBody(
+            String idempotencyKey,
+            String status,
+            long sequence,
+            @Nullable String deadline,
+            boolean isRecovered,
+            @JsonRawValue @Nullable String receipt) {}
+
+    private final DurableGateway gateway;
+    private final BearerToken token;
+
+    InstructionResource(DurableGateway gateway, BearerToken token) {
+        this.gateway = gateway;
+        this.token = token;
+    }
+
+    HttpReply answerRequest(Request request) throws InterruptedException {
+        try {
+            return executeRequest(request);
+        } catch (HttpRefusalException refusal) {
+            return refusal.createReply();
+        } catch (ExecutionException exception) {
+            return createFailureReply(Objects.requireNonNull(exception.getCause()));
+        } catch (TimeoutException exception) {
+            return HttpReply.createError(
+                    HttpStatus.SERVICE_UNAVAILABLE_503,
+                    "the journal has not answered within " + JOURNAL_TIMEOUT_SECONDS
+                            + " s; the request may still take effect");
+        }
+    }
+
+    private HttpReply executeRequest(Request request)
+            throws HttpRefusalException, ExecutionException, TimeoutException, InterruptedException {
+        if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
+            throw new HttpRefusalException(
+                    HttpStatus.UNAUTHORIZED_401,
+                    "expected the header Authorization: Bearer, with the content of the token file in the state directory");
+        }
+        Bytes body = readBody(request);
+        String method = request.getMethod();
+        String key = decodeKey(request);
+        Fields parameters = readParameters(
+                request, method.equals("PUT") ? List.of("wait_seconds", "deadline") : List.of("wait_seconds"));
+        int waitSeconds =
+                parseWaitSeconds(parameters.getValue("wait_seconds"), method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
+        CompletableFuture<DurableSubmission> reply = switch (method) {
+            case "PUT" -> gateway.submit(key, body, parseDeadline(parameters.getValue("deadline")));
+            case "GET" -> gateway.find(key);
+            case "DELETE" -> gateway.cancel(key);
+            default ->
+                throw new HttpRefusalException(
+                        HttpStatus.METHOD_NOT_ALLOWED_405, "method=" + method + "; expected one of " + METHODS);
+        };
+        DurableSubmission submission = reply.get(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        Outcome outcome = waitForOutcome(submission, waitSeconds);
+        return HttpReply.createJson(
+                outcome == null ? HttpStatus.ACCEPTED_202 : HttpStatus.OK_200,
+                new InstructionBody(
+                        key,
+                        outcome == null ? "pending" : outcome.status().name().toLowerCase(Locale.ROOT),
+                        submission.sequence(),
+                        submission.deadline() == null
+                                ? null
+                                : submission.deadline().toString(),
+                        submission.isRecovered(),
+                        outcome == null ? null : ReceiptJson.formatReceipt(outcome.receipt())));
+    }
+
+    private static @Nullable Outcome waitForOutcome(DurableSubmission submission, int waitSeconds)
+            throws ExecutionException, InterruptedException {
+        try {
+            return submission.outcome().get(waitSeconds, TimeUnit.SECONDS);
+        } catch (TimeoutException exception) {
+            // This releases the future, and does not affect the instruction.
+            submission.outcome().completeExceptionally(exception);
+            return null;
+        }
+    }
+
+    private Bytes readBody(Request request) throws HttpRefusalException {
+        int maxBytes = gateway.getMaxPayloadBytes();
+        try {
+            InputStream input = Request.asInputStream(request);
+            byte[] body = input.readNBytes(
+                    request.getLength() < 0 ? maxBytes : (int) Math.min(maxBytes, request.getLength()));
+            if (input.read() >= 0) {
+                var _ = input.skip(MAX_DISCARDED_BYTES);
+                throw new HttpRefusalException(
+                        HttpStatus.PAYLOAD_TOO_LARGE_413, "the body exceeds max_payload_bytes=" + maxBytes);
+            }
+            String encoding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
+            if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+                throw new HttpRefusalException(
+                        HttpStatus.UNSUPPORTED_MEDIA_TYPE_415, "Content-Encoding=" + encoding + "; expected none");
+            }
+            return Bytes.wrap(body);
+        } catch (IOException exception) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400, "the body is incomplete: " + exception.getMessage());
+        }
+    }
+
+    /** The decoded path of the server omits what follows a semicolon, which would merge distinct keys. */
+    private static String decodeKey(Request request) throws HttpRefusalException {
+        try {
+            return URI.create(request.getHttpURI().getPath()).getPath().substring(PATH_PREFIX.length());
+        } catch (IllegalArgumentException exception) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400, "the idempotency key is invalid: " + exception.getMessage());
+        }
+    }
+
+    private static Fields readParameters(Request request, List<String> expectedNames) throws HttpRefusalException {
+        Fields parameters = Request.extractQueryParameters(request);
+        for (Fields.Field parameter : parameters) {
+            if (!expectedNames.contains(parameter.getName()) || parameter.hasMultipleValues()) {
+                throw new HttpRefusalException(
+                        HttpStatus.BAD_REQUEST_400,
+                        "the query parameter " + parameter.getName() + " is unknown or repeated; expected "
+                                + expectedNames);
+            }
+        }
+        return parameters;
+    }
+
+    private static int parseWaitSeconds(@Nullable String text, int defaultSeconds) throws HttpRefusalException {
+        if (text == null) {
+            return defaultSeconds;
+        }
+        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) > MAX_WAIT_SECONDS) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400,
+                    "wait_seconds=" + text + "; expected an integer from 0 to " + MAX_WAIT_SECONDS);
+        }
+        return Integer.parseInt(text);
+    }
+
+    private static @Nullable Instant parseDeadline(@Nullable String text) throws HttpRefusalException {
+        try {
+            // An unescaped plus sign of an offset arrives as a space.
+            return text == null ? null : Instant.parse(text.replace(' ', '+'));
+        } catch (DateTimeParseException exception) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400,
+                    "deadline=" + text + "; expected an RFC 3339 time with an offset, such as 2027-01-31T17:00:00Z");
+        }
+    }
+
+    private static HttpReply createFailureReply(Throwable failure) {
+        return switch (failure) {
+            case KeyConflictException conflict ->
+                HttpReply.createError(HttpStatus.CONFLICT_409, String.valueOf(conflict.getMessage()));
+            case ClientException error ->
+                HttpReply.createError(
+                        switch (error.getCode()) {
+                            case MALFORMED -> HttpStatus.BAD_REQUEST_400;
+                            case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
+                            case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
+                            default -> HttpStatus.SERVICE_UNAVAILABLE_503;
+                        },
+                        error.getError().getMessage());
+            default -> throw new IllegalStateException("the durable gateway failed a request unexpectedly", failure);
+        };
+    }
+}

@@ -1,0 +1,141 @@
+package org.nauset.gateway;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/**
+ * Gives each idempotency key one outcome, however often the caller or the gateway crashes and retries. A key is bound to a
+ * sequence number in the journal before anything is signed, and the cluster orders each sequence number at most once.
+ *
+ * <p>Thread-safe. The dependents of its futures run on the library's threads and must not block. A future fails with a
+ * ClientException whose code is MALFORMED for an invalid argument, or UNAVAILABLE or OVERLOADED if the call should be
+ * repeated, here or at another instance with the same journal.
+ */
+public final class DurableGateway implements AutoCloseable {
+    /**
+     * Pending instructions span fewer sequence numbers than this: 3 s at 10,000 per second. Recovery from a stale journal
+     * relies on the value that earlier instances used, so it must never decrease.
+     */
+    private static final int MAX_PENDING_SPAN = 32_768;
+
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+    private static final Instant MAX_DEADLINE = Instant.parse("9999-12-31T23:59:59Z");
+    private static final Pattern KEY_FORMAT = Pattern.compile("[A-Za-z0-9._~:@+=-]{1,255}");
+
+    private final JournalWorker worker;
+    private final int maxPayloadBytes;
+
+    DurableGateway(SessionContext context) {
+        ProtocolParameters parameters = context.client().getCommittee().parameters();
+        // An envelope also holds the payload's length and a deadline.
+        maxPayloadBytes = Math.min(
+                parameters.maxPayloadBytes(),
+                parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES - Integer.BYTES - Long.BYTES);
+        worker = new JournalWorker(context);
+        worker.start(START_TIMEOUT);
+    }
+
+    /**
+     * Blocks until the instance is active or a standby, for at most 10 s; after that it continues in the background.
+     *
+     * @throws IllegalStateException if the journal cannot be opened, or belongs to another gateway or cluster
+     * @throws ClientException if the cluster rejects the key
+     */
+    public static DurableGateway open(
+            ClientContext context, Credentials credentials, GatewaySettings settings, JournalSettings journal) {
+        CallbackGuard.checkMayBlock("DurableGateway.open");
+        credentials.checkRole(CallerRole.GATEWAY);
+        return new DurableGateway(new SessionContext(context, credentials, settings, journal, MAX_PENDING_SPAN));
+    }
+
+    /**
+     * Completes once the instruction is durable in the journal. Repeating the call is always safe. It fails with a
+     * {@link KeyConflictException} if the key has another payload.
+     *
+     * @param idempotencyKey 1 to 255 ASCII letters, digits or characters of {@code ._~:@+=-}
+     */
+    public CompletableFuture<DurableSubmission> submit(String idempotencyKey, Bytes payload) {
+        return submit(idempotencyKey, payload, null);
+    }
+
+    /**
+     * Like {@link #submit(String, Bytes)}, but the instruction is never final in a block with a time after deadline.
+     *
+     * @param deadline null for none. Only that of the key's first submission counts.
+     */
+    public CompletableFuture<DurableSubmission> submit(
+            String idempotencyKey, Bytes payload, @Nullable Instant deadline) {
+        if (deadline != null && (deadline.isBefore(Instant.EPOCH) || deadline.isAfter(MAX_DEADLINE))) {
+            return rejectArgument("deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + MAX_DEADLINE);
+        }
+        if (payload.isEmpty() || payload.getLength() > maxPayloadBytes) {
+            return rejectArgument("payload_bytes=" + payload.getLength() + "; expected 1 to " + maxPayloadBytes);
+        }
+        return addRequest(
+                Request.Kind.SUBMIT,
+                idempotencyKey,
+                Bytes.wrap(payload.toByteArray()),
+                deadline == null ? null : Instant.ofEpochMilli(deadline.toEpochMilli()));
+    }
+
+    /** Fails with NOT_FOUND if the journal does not hold the key. */
+    public CompletableFuture<DurableSubmission> find(String idempotencyKey) {
+        return addRequest(Request.Kind.FIND, idempotencyKey, Bytes.EMPTY, null);
+    }
+
+    /** Like {@link #find}, and races a cancellation against a pending instruction. The outcome tells which won. */
+    public CompletableFuture<DurableSubmission> cancel(String idempotencyKey) {
+        return addRequest(Request.Kind.CANCEL, idempotencyKey, Bytes.EMPTY, null);
+    }
+
+    public DurableStatus getStatus() {
+        return worker.getStatus();
+    }
+
+    public int getMaxPayloadBytes() {
+        return maxPayloadBytes;
+    }
+
+    /** Completes after {@link #close}, or fails with the cause of a permanent failure. */
+    public CompletableFuture<Void> waitForTermination() {
+        return GuardedFuture.createCopy(worker.getTermination());
+    }
+
+    /** Releases the journal. Its pending instructions continue at the next instance. */
+    @Override
+    public void close() {
+        CallbackGuard.checkMayBlock("DurableGateway.close");
+        worker.close();
+    }
+
+    private CompletableFuture<DurableSubmission> addRequest(
+            Request.Kind kind, String key, Bytes payload, @Nullable Instant deadline) {
+        if (!KEY_FORMAT.matcher(key).matches()) {
+            return rejectArgument(
+                    "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-");
+        }
+        Request request = new Request(
+                kind, key, payload, EntryLeaf.computePayloadDigest(payload), deadline, new GuardedFuture<>());
+        worker.addRequest(request);
+        return request.reply();
+    }
+
+    private static CompletableFuture<DurableSubmission> rejectArgument(String message) {
+        return CompletableFuture.failedFuture(new ClientException(ErrorCode.MALFORMED, message));
+    }
+}

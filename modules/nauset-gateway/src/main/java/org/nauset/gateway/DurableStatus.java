@@ -1,0 +1,30 @@
+package org.nauset.gateway;
+
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.gateway.GatewayStatistics;
+
+/**
+ * What an instance of a durable gateway is doing.
+ *
+ * @param detail explains the phase
+ * @param pendingCount the journal's instructions without an outcome; 0 unless this instance holds the journal
+ * @param gateway the statistics of the connection to the cluster, or null without one
+ */
+public record DurableStatus(
+        Phase phase,
+        String detail,
+        int pendingCount,
+        @Nullable GatewayStatistics gateway) {
+    /** An instance passes through these in order, and returns to CONNECTING when it loses the journal. */
+    public enum Phase {
+        /** It has no connection to the database, and refuses every call. */
+        CONNECTING,
+        /** Another instance holds the journal. It refuses every call. */
+        STANDBY,
+        /** It compares the journal with the order. It answers for known keys, and refuses others. */
+        RECOVERING,
+        ACTIVE,
+        /** It was closed, or has failed permanently. */
+        CLOSED
+    }
+}

@@ -1,0 +1,19 @@
+package org.nauset.gateway.internal.journal;
+
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.Receipt;
+
+/** The journal's progress, which {@link Journal#commitChanges} saves with each transaction. */
+public final class JournalCounters {
+    /** No instance with this journal has signed this sequence number or a higher one. */
+    public long nextSequence;
+
+    /** The journal reflects every receipt below this ordinal. */
+    public long nextOrdinal;
+
+    /** Every sequence number below this one must be final before a new key is accepted. */
+    public long fenceEndSequence;
+
+    /** The receipt of the gateway's revocation. */
+    public @Nullable Receipt revocation;
+}

@@ -176,7 +176,7 @@ final class JournalWorker {
         if (next.phase() != status.phase()) {
             if (next.phase() == Phase.CONNECTING) {
                 LOGGER.warn("phase={}: {}", next.phase(), next.detail());
-            } else {
+            } else if (next.phase() != Phase.CLOSED) {
                 LOGGER.info("phase={}: {}", next.phase(), next.detail());
             }
         }

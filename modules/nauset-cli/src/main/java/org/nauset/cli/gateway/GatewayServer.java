@@ -27,7 +27,7 @@ final class GatewayServer implements AutoCloseable {
     /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
     private static final int MAX_CONNECTION_COUNT = 16_384;
     /** Above the longest wait of a request. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     private final Server server;
     private final ServerConnector connector;

@@ -321,7 +321,7 @@ public final class UnitFetcher {
     }
 
     private boolean isClaimed(Slot slot) {
-        return claims.isClaimed(slot) || (backlog.claimsSlot(slot) && !isForker.test(slot.creator()));
+        return claims.isClaimed(slot) || (backlog.claimsSlot(slot) && !forkPolicy.isForker(slot.creator()));
     }
 
     private boolean isTrusted(int peer) {

@@ -14,6 +14,7 @@ import org.nauset.cli.demo.DemoCommand;
 import org.nauset.cli.enrolment.ClientCommand;
 import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.gateway.GatewayCommand;
+import org.nauset.cli.reconfigure.ReconfigureCommand;
 import org.nauset.cli.validator.ValidatorCommand;
 import org.nauset.validator.config.SoftwareVersion;
 import org.nauset.validator.runtime.LibraryPreloader;
@@ -36,6 +37,7 @@ public final class NausetCommand {
             ClientCommand.class,
             MemberCommand.class,
             GatewayCommand.class,
+            ReconfigureCommand.class,
             SubmitCommand.class,
             TailCommand.class,
             StatusCommand.class,
@@ -52,7 +54,7 @@ public final class NausetCommand {
             System.setProperty("nauset.log.default", "WARN");
         }
         if (arguments.length > 0
-                && List.of("submit", "tail", "status", "member", "gateway", "export")
+                && List.of("submit", "tail", "status", "member", "reconfigure", "gateway", "export")
                         .contains(arguments[0])) {
             LibraryPreloader.startPreloading();
         }

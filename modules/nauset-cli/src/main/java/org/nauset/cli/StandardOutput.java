@@ -12,6 +12,13 @@ import org.nauset.protocol.file.JsonDocuments;
 public final class StandardOutput implements AutoCloseable {
     private final OutputStream stream = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
 
+    /** Writes and flushes one line. */
+    public static void printLine(Object document) {
+        try (StandardOutput output = new StandardOutput()) {
+            output.writeJsonLine(document);
+        }
+    }
+
     public void writeJsonLine(Object document) {
         writeEncodedLine(JsonDocuments.encodeDocument(document));
     }

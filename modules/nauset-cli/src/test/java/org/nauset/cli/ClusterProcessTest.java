@@ -30,6 +30,7 @@ import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.cli.cluster.ValidatorProcesses;
 import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.SecretKeyFile;
@@ -282,11 +283,23 @@ class ClusterProcessTest {
     @Test
     @Timeout(value = 5, unit = TimeUnit.MINUTES)
     void exportsAForkProofFromARunningValidator() throws Exception {
+
+        while (!runReaderCommand("status", "--validator=0")
+                .assertSuccess()
+                .output()
+                .contains("\"epoch\":1")) {
+            Thread.sleep(100);
+        }
         assertThat(runReaderCommand("forks", "list").assertSuccess().output()).isEmpty();
         runClusterCommand("stop").assertSuccess();
         Path forkerConfigFile = layout.getValidatorConfigFile(3);
         byte[] seed = SecretKeyFile.read(forkerConfigFile.resolveSibling("keys/validator.key"));
-        TestLog.writeForkProof(layout.getDataDirectory(0), GenesisFile.read(layout.getGenesisFile()), 3, seed);
+        TestLog.writeForkProof(
+                layout.getDataDirectory(0),
+                GenesisFile.read(layout.getGenesisFile()),
+                1,
+                3,
+                Ed25519Keys.createSigningKey(seed));
         // A muted validator never becomes ready, so cluster start would time out.
         Process validator = startValidator(0);
         while (runReaderCommand("status", "--validator=0").exitCode() != 0) {

@@ -123,6 +123,10 @@ class OfflineAuditTest {
         verifyProofs(proofs.replace("00020000000000000007", "00010000000000000007"))
                 .assertFailure("not signed by creator=1");
 
+        // The form that release 0.1.0 exported.
+        verifyProofs(proofs.replace("\"epoch\":0,", "").replace(",\"epoch_proofs\":[]", ""))
+                .assertSuccess();
+
         Path forged = TestLog.writeForkProof(directory.resolve("forged"), TestLog.GENESIS, 1, seed);
         CommandResult listing = runCommand("forks", "list", "--data-dir=" + forged, "--data-dir=" + data)
                 .assertFailure("1 of 2 sources failed", "not signed by creator=1");

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -85,6 +86,12 @@ final class TestLog {
 
     /** Stores two headers of forkerIndex at round 7, signed with validatorSeed, in the log of validator 0. */
     static Path writeForkProof(Path directory, Genesis genesis, int forkerIndex, byte[] validatorSeed) {
+        return writeForkProof(directory, genesis, 0, forkerIndex, Ed25519Keys.createSigningKey(validatorSeed));
+    }
+
+    static Path writeForkProof(Path directory, Genesis genesis, int epoch, int forkerIndex, SigningKey validatorKey) {
+        SigningContext context =
+                new SigningContext(genesis.computeSigningContext().clusterId(), epoch);
         List<SignedHeader> headers = new ArrayList<>();
         for (long timestampMillis : List.of(1L, 2L)) {
             UnitHeader header = new UnitHeader(
@@ -96,12 +103,15 @@ final class TestLog {
                     List.of(),
                     Digest.ZERO,
                     Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES]));
-            headers.add(SignedHeader.sign(
-                    genesis.computeSigningContext(), Ed25519Keys.createSigningKey(validatorSeed), header));
+            headers.add(SignedHeader.sign(context, validatorKey, header));
         }
         ByteWriter writer = new ByteWriter();
         new ForkProof(headers.get(0), headers.get(1)).write(writer);
-        return updateLog(directory, genesis, store -> store.putSafetyRecord("fork/" + forkerIndex, writer.toBytes()));
+        return updateLog(
+                directory,
+                genesis,
+                store -> store.putSafetyRecord(
+                        SafetyRecordKeys.createStoredKey(epoch, "fork/" + forkerIndex), writer.toBytes()));
     }
 
     private static Path updateLog(Path directory, Genesis genesis, Consumer<LogStore> update) {

@@ -1,5 +1,7 @@
 package org.nauset.cli.audit;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.audit.DirectorySource.BlockResult;
@@ -27,11 +29,13 @@ final class ChainAudit {
             long lastHeight,
             long nextPosition,
             Bytes lastDigest,
-            long problemCount) {}
+            long problemCount,
+            List<Long> epochEndHeights) {}
 
     private final long firstHeight;
     private final Digest clusterId;
     private final Consumer<Problem> problemListener;
+    private final List<Long> epochEndHeights = new ArrayList<>();
     private @Nullable BlockHeader lastHeader;
     private long nextHeight;
     private long blockCount;
@@ -54,13 +58,18 @@ final class ChainAudit {
         switch (result) {
             case InvalidBlock block ->
                 reportProblem(new Problem(ProblemKind.INVALID_BLOCK, height, height, block.reason()));
-            case ValidBlock block -> addHeader(block.header());
+            case ValidBlock block -> {
+                addHeader(block.header());
+                if (block.endsEpoch()) {
+                    epochEndHeights.add(height);
+                }
+            }
         }
     }
 
     Summary createSummary() {
         return lastHeader == null
-                ? new Summary(firstHeight, 0, 0, 0, 0, clusterId.toBytes(), problemCount)
+                ? new Summary(firstHeight, 0, 0, 0, 0, clusterId.toBytes(), problemCount, epochEndHeights)
                 : new Summary(
                         firstHeight,
                         blockCount,
@@ -68,7 +77,8 @@ final class ChainAudit {
                         lastHeader.height(),
                         lastHeader.getEndPosition(),
                         lastHeader.computeDigest().toBytes(),
-                        problemCount);
+                        problemCount,
+                        epochEndHeights);
     }
 
     private void addHeader(BlockHeader header) {

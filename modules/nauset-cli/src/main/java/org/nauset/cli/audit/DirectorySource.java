@@ -1,19 +1,26 @@
 package org.nauset.cli.audit;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.EpochsOption;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.crypto.ClusterContext;
-import org.nauset.consensus.fork.ForkRegistry;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.control.ReadyRecord;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.StorageException;
@@ -26,7 +33,7 @@ final class DirectorySource implements ValidatorSource {
         long height();
     }
 
-    record ValidBlock(long height, BlockHeader header) implements BlockResult {}
+    record ValidBlock(long height, BlockHeader header, boolean endsEpoch) implements BlockResult {}
 
     record InvalidBlock(long height, String reason) implements BlockResult {}
 
@@ -52,9 +59,21 @@ final class DirectorySource implements ValidatorSource {
 
     @Override
     public List<ForkProof> readForkProofs() {
-        List<ForkProof> proofs = ForkRegistry.readProofs(reader.getSafetyRecords());
-        proofs.forEach(proof -> proof.verifyProof(cluster.getSigningContext(), cluster.getValidatorKeys()));
-        return proofs;
+        return new TreeMap<>(reader.getSafetyRecords())
+                .entrySet().stream()
+                        .filter(entry -> SafetyRecordKeys.isForkProof(entry.getKey()))
+                        .map(entry -> ByteReader.decode(entry.getValue(), ForkProof::read))
+                        .toList();
+    }
+
+    /** From keys/epochs in the default layout, if this user may read it. */
+    @Override
+    public EpochChain readEpochs() {
+        Path keyDirectory = directories.getFirst().toAbsolutePath().normalize().resolveSibling("keys/epochs");
+        Genesis genesis = cluster.getClusterGenesis();
+        return Files.isReadable(keyDirectory)
+                ? EpochsOption.readKeyDirectory(keyDirectory, genesis)
+                : EpochChain.create(genesis);
     }
 
     @Override
@@ -107,7 +126,8 @@ final class DirectorySource implements ValidatorSource {
         try {
             CertifiedBlock block = Objects.requireNonNull(reader.readBlock(height));
             block.checkpoint().verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey());
-            return new ValidBlock(height, block.getHeader());
+            return new ValidBlock(
+                    height, block.getHeader(), block.records().stream().anyMatch(ReadyRecord.class::isInstance));
         } catch (StorageException | MalformedException e) {
             return new InvalidBlock(height, String.valueOf(e.getMessage()));
         }

@@ -13,6 +13,7 @@ import org.nauset.client.Credentials;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.protocol.unit.ForkProof;
 
@@ -31,6 +32,11 @@ record RemoteSource(ClientContext context, Credentials credentials, int validato
         try (ClusterClient client = new ClusterClient(context, credentials)) {
             return client.getForkProofs(validatorIndex);
         }
+    }
+
+    @Override
+    public EpochChain readEpochs() {
+        return context.getEpochChain();
     }
 
     @Override

@@ -5,16 +5,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Genesis;
 import picocli.CommandLine.Option;
@@ -59,7 +58,7 @@ final class SourceOptions {
                 Genesis genesis = context.getGenesis();
                 Credentials credentials = config.readCredentials(genesis, CallerRole.READER);
                 List<ValidatorSource> sources = openDirectories(genesis);
-                for (int index : selectValidators(genesis.getValidatorCount())) {
+                for (int index : ValidatorSelection.selectValidators(context, credentials, validatorIndexes)) {
                     sources.add(new RemoteSource(context, credentials, index, fromPosition));
                 }
                 action.accept(genesis, sources);
@@ -73,13 +72,6 @@ final class SourceOptions {
         } else {
             throw new CommandException("expected either --config, or --genesis and --data-dir without --validator");
         }
-    }
-
-    private List<Integer> selectValidators(int validatorCount) {
-        validatorIndexes.forEach(index -> MalformedException.checkRange("validator", index, 0, validatorCount - 1L));
-        return validatorIndexes.isEmpty()
-                ? IntStream.range(0, validatorCount).boxed().toList()
-                : validatorIndexes.stream().distinct().toList();
     }
 
     private List<ValidatorSource> openDirectories(Genesis genesis) {

@@ -3,14 +3,19 @@ package org.nauset.cli.audit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.unit.ForkProof;
 
-/** One validator's data, from its directories or its API. Everything returned has been verified against the genesis. */
+/** One validator's data, from its directories or its API.  */
 interface ValidatorSource {
     String getName();
 
+    /** The caller verifies them. */
     List<ForkProof> readForkProofs();
 
-    /** The headers of its non-empty blocks in ascending order, each checked against the block's entries. Close it. */
+    /** The verified epochs that came with this source's data so far. */
+    EpochChain readEpochs();
+
+    /** The certified headers of its non-empty blocks in ascending order, each checked against the block's entries. Close it. */
     Stream<BlockHeader> readHeaders();
 }

@@ -1,12 +1,13 @@
 package org.nauset.cli.ceremony;
 
+import static org.nauset.cli.StandardOutput.printLine;
+
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
-import org.nauset.cli.StandardOutput;
 import org.nauset.cli.ceremony.dkg.Announcement;
 import org.nauset.cli.ceremony.dkg.CeremonyResult;
 import org.nauset.cli.ceremony.dkg.DealerStatus;
@@ -211,11 +212,5 @@ public final class CeremonyCommand {
                 roster.getMemberCount(),
                 definition.timestampMillis(),
                 definition.parameters()));
-    }
-
-    private static void printLine(Object document) {
-        try (StandardOutput output = new StandardOutput()) {
-            output.writeJsonLine(document);
-        }
     }
 }

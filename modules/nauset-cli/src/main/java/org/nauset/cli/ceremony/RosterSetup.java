@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.cli.MemberProfile;
 import org.nauset.cli.ceremony.dkg.Announcement;
 import org.nauset.cli.ceremony.dkg.DocumentKind;
 import org.nauset.cli.ceremony.dkg.MemberKeys;
@@ -27,18 +27,7 @@ final class RosterSetup {
             String name,
             NetworkAddress peerAddress,
             NetworkAddress clientAddress) {
-        Announcement.checkName(name);
-        for (NetworkAddress address : List.of(peerAddress, clientAddress)) {
-            Announcement.checkAddress(address);
-            if (address.isWildcard()) {
-                throw new IllegalArgumentException(
-                        "address=" + address
-                                + " is a wildcard, which other members cannot dial; expected this host's name or public address. To listen on all interfaces, set peer_listen_address and client_listen_address in validator.toml");
-            }
-        }
-        if (peerAddress.equals(clientAddress)) {
-            throw new CommandException("peer_address and client_address are both " + peerAddress);
-        }
+        MemberProfile.checkNameAndAddresses(name, peerAddress, clientAddress);
         directory.generateKeys();
         MemberKeys keys = directory.readKeys();
         SignedDocument announcement = Announcement.signAnnouncement(name, peerAddress, clientAddress, keys);

@@ -13,6 +13,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,7 +35,7 @@ public final class ReceiptCommand {
             throws IOException {
         Genesis genesis = GenesisFile.read(genesisFile);
         ReceiptVerifier verifier = new ReceiptVerifier(genesis);
-        Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile, genesis);
+        Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile);
         long verifiedCount = LineFiles.verifyLines(receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> {
             Digest provenDigest = ReceiptJson.verifyLine(json, verifier).leaf().payloadDigest();
             if (payloadDigest != null && !provenDigest.equals(payloadDigest)) {
@@ -47,9 +48,9 @@ public final class ReceiptCommand {
         }
     }
 
-    private static Digest readPayloadDigest(Path file, Genesis genesis) throws IOException {
-        MalformedException.checkRange(
-                "payloadBytes", Files.size(file), 0, genesis.parameters().maxPayloadBytes());
+    private static Digest readPayloadDigest(Path file) throws IOException {
+        // A later epoch may have raised the genesis limit.
+        MalformedException.checkRange("payloadBytes", Files.size(file), 0, ProtocolParameters.ENVELOPE_BYTES_LIMIT);
         return EntryLeaf.computePayloadDigest(Bytes.wrap(Files.readAllBytes(file)));
     }
 }

@@ -11,18 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
+import org.nauset.client.Credentials;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,8 +33,6 @@ import picocli.CommandLine.Option;
         name = "status",
         description = "Prints each validator's own report as a JSON line. Fails unless all of them answer.")
 public final class StatusCommand implements Runnable {
-    /** More simultaneous TLS handshakes could exceed the call timeout on a small machine. */
-    private static final int MAX_PARALLEL_CALLS = 32;
 
     @Mixin
     ConfigOption configOption;
@@ -54,18 +52,21 @@ public final class StatusCommand implements Runnable {
     @Override
     public void run() {
         ClientConfig config = ClientConfig.read(configOption.getFile());
-        try (ClientContext context = ClientContext.open(config);
-                ClusterClient client =
-                        new ClusterClient(context, config.readCredentials(context.getGenesis(), CallerRole.READER));
-                ExecutorService executor = Executors.newFixedThreadPool(MAX_PARALLEL_CALLS);
+        try (ClientContext context = ClientContext.open(config)) {
+            printStatus(context, config.readCredentials(context.getGenesis(), CallerRole.READER));
+        }
+    }
+
+    private void printStatus(ClientContext context, Credentials credentials) {
+        List<Integer> indexes = ValidatorSelection.selectValidators(
+                context, credentials, validatorIndex == null ? List.of() : List.of(validatorIndex));
+        try (ClusterClient client = new ClusterClient(context, credentials);
+                ExecutorService executor = Executors.newFixedThreadPool(ValidatorSelection.MAX_PARALLEL_CALLS);
                 StandardOutput output = new StandardOutput()) {
-            List<Integer> indexes = selectValidators(context.getGenesis().getValidatorCount())
-                    .boxed()
-                    .toList();
             IntFunction<CompletableFuture<StatusReport>> query =
                     index -> CompletableFuture.supplyAsync(() -> queryValidator(client, index), executor);
             if (isWatching) {
-                StatusWatcher.watchStatus(context.getGenesis(), indexes, query, tableCount, output);
+                StatusWatcher.watchStatus(context, validatorIndex, query, tableCount, output);
             } else {
                 printLines(indexes, indexes.stream().map(query::apply).toList(), output);
             }
@@ -87,13 +88,6 @@ public final class StatusCommand implements Runnable {
         if (failureCount > 0) {
             throw new CommandException("%s of %s validators gave no status".formatted(failureCount, indexes.size()));
         }
-    }
-
-    private IntStream selectValidators(int validatorCount) {
-        return validatorIndex == null
-                ? IntStream.range(0, validatorCount)
-                : IntStream.of(
-                        (int) MalformedException.checkRange("validator", validatorIndex, 0, validatorCount - 1L));
     }
 
     private static StatusReport queryValidator(ClusterClient client, int index) {

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
-import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Formats validators' reports for people. */
@@ -16,6 +19,9 @@ final class StatusTable {
     private static final int MAX_SIGNING_LAG_ROUNDS = 100;
 
     private static final String DEALER_KEYS_NOTE = "test-only dealer keys";
+
+    private static final Set<ValidatorStatus.Role> NON_VOTING_ROLES =
+            Set.of(ValidatorStatus.Role.JOINING, ValidatorStatus.Role.OBSERVING, ValidatorStatus.Role.RETIRED);
 
     private StatusTable() {}
 
@@ -28,6 +34,9 @@ final class StatusTable {
         if (status.getPhase() != ValidatorStatus.Phase.ACTIVE
                 && status.getClusterHeight() > status.getCertifiedHeight()) {
             notes.add("catch-up at height %s of %s".formatted(status.getCertifiedHeight(), status.getClusterHeight()));
+        }
+        if (NON_VOTING_ROLES.contains(status.getRole()) || status.getRole() == ValidatorStatus.Role.LEAVING) {
+            notes.add(status.getRole().name().toLowerCase(Locale.ROOT));
         }
         if (status.getMissingBlockHeight() > 0) {
             // Release 0.1.0 reports no count.
@@ -52,20 +61,23 @@ final class StatusTable {
     }
 
     /** @param reports by validator index, in ascending order */
-    static List<String> formatTable(Genesis genesis, Map<Integer, StatusReport> reports) {
+    static List<String> formatTable(boolean hasDealerKeys, EpochChain epochs, Map<Integer, StatusReport> reports) {
+        Committee committee = epochs.getNewest().committee();
         long activeCount = reports.keySet().stream()
                 .filter(index -> reports.get(index) instanceof StatusReport.Answer(ValidatorStatus status)
                         && status.getPhase() == ValidatorStatus.Phase.ACTIVE
                         && !hasStoppedSigning(status)
-                        && !isMuted(genesis, index, reports))
+                        && !NON_VOTING_ROLES.contains(status.getRole())
+                        && !isMuted(committee, index, reports))
                 .count();
         List<String> lines = new ArrayList<>();
-        lines.add("%s of %s validators are active; a quorum is %s%s"
+        lines.add("%s of %s validators are active; a quorum is %s%s%s"
                 .formatted(
                         activeCount,
                         reports.size(),
-                        genesis.getQuorumSize(),
-                        genesis.hasDealerKeys() ? "; " + DEALER_KEYS_NOTE : ""));
+                        committee.getQuorumSize(),
+                        committee.epoch() == 0 ? "" : " in epoch " + committee.epoch(),
+                        hasDealerKeys ? "; " + DEALER_KEYS_NOTE : ""));
         lines.add(ROW_FORMAT.formatted(
                 "#",
                 "MEMBER",
@@ -81,8 +93,12 @@ final class StatusTable {
                 "SAFE TO",
                 "STORED HEIGHTS",
                 "NOTES"));
-        reports.forEach((index, report) -> lines.add(
-                formatRow(index, genesis.members().get(index).name(), report, isMuted(genesis, index, reports))));
+        reports.forEach((index, report) -> lines.add(formatRow(
+                index,
+                Objects.requireNonNull(epochs.findMember(index, committee.epoch()))
+                        .name(),
+                report,
+                isMuted(committee, index, reports))));
         // Names and error messages come from other members, and must not control the terminal.
         return lines.stream()
                 .map(line -> line.replaceAll("\\p{Cc}", " ").stripTrailing())
@@ -116,12 +132,12 @@ final class StatusTable {
     }
 
     /** A muted validator may not know it, and f validators may accuse one falsely. */
-    private static boolean isMuted(Genesis genesis, int index, Map<Integer, StatusReport> reports) {
+    private static boolean isMuted(Committee committee, int index, Map<Integer, StatusReport> reports) {
         List<Integer> accusers = reports.keySet().stream()
                 .filter(reporter -> reports.get(reporter) instanceof StatusReport.Answer(ValidatorStatus status)
                         && status.getMutedValidatorsList().contains(index))
                 .toList();
-        return accusers.contains(index) || accusers.size() > genesis.getFaultBound();
+        return accusers.contains(index) || accusers.size() > committee.getFaultBound();
     }
 
     /** Release 0.1.0 shows it only by its rounds. */

@@ -1,12 +1,14 @@
 package org.nauset.cli.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -105,8 +107,7 @@ public final class TailCommand implements Runnable {
         if (validatorIndex == null) {
             return EntryReader.open(context, credentials, fromPosition);
         }
-        MalformedException.checkRange(
-                "validator", validatorIndex, 0, context.getGenesis().getValidatorCount() - 1L);
+        ValidatorSelection.selectValidators(context, credentials, List.of(validatorIndex));
         return EntryReader.openPinned(context, credentials, fromPosition, validatorIndex);
     }
 

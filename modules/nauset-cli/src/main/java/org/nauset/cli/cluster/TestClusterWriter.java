@@ -9,9 +9,11 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.cli.enrolment.ClientFiles;
+import org.nauset.cli.validator.Activation;
 import org.nauset.cli.validator.OfflineStore;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
@@ -129,6 +131,14 @@ public final class TestClusterWriter {
         settings.put("metrics_listen_address", metricsAddress);
         settings.putAll(extraSettings);
         ConfigFile.write(configFile, settings);
+
+        Activation activation = Activation.createUnapproved(cluster.genesis());
+        for (int index = 0; index < cluster.genesis().getQuorumSize(); index++) {
+            SigningKey memberKey = Ed25519Keys.createSigningKey(
+                    cluster.memberSecrets().get(index).memberSeed().toByteArray());
+            activation = activation.addApproval(index, activation.computeApproval(memberKey));
+        }
+        activation.writeFile(layout.getValidatorDirectory(validatorIndex));
     }
 
     private void writeClient(Path configFile, Path keyFile, int clientIndex) {

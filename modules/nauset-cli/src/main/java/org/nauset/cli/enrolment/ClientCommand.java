@@ -5,19 +5,22 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.EpochsOption;
 import org.nauset.cli.KeyFiles;
+import org.nauset.cli.MemberProfile;
 import org.nauset.cli.StandardOutput;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.genesis.GenesisMember;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code nauset client}. */
@@ -41,20 +44,18 @@ public final class ClientCommand {
                             names = "--member",
                             required = true,
                             paramLabel = "NAME",
-                            description = "The name of the client's member in the genesis file.")
-                    String memberName) {
+                            description = "The name of the client's member. One that joined later needs --epochs.")
+                    String memberName,
+            @Mixin EpochsOption epochsOption) {
         ClientRole role = switch (roleName) {
             case "gateway" -> ClientRole.GATEWAY;
             case "reader" -> ClientRole.READER;
             default -> throw new CommandException("role=" + roleName + "; expected gateway or reader");
         };
         Genesis genesis = GenesisFile.read(sourceGenesisFile);
-        List<String> memberNames =
-                genesis.members().stream().map(GenesisMember::name).toList();
-        int memberIndex = memberNames.indexOf(memberName);
-        if (memberIndex < 0) {
-            throw new CommandException("member=" + memberName + "; expected one of " + String.join(", ", memberNames));
-        }
+        EpochChain epochs = epochsOption.readEpochs(genesis);
+        int memberIndex =
+                MemberProfile.findMemberIndex(epochs.getNewest().committee().members(), memberName);
         Path keyFile = directory.resolve(roleName + ".key");
         Path configFile = directory.resolve(roleName + ".toml");
         Path identityFile = directory.resolve("identity.json");
@@ -71,6 +72,7 @@ public final class ClientCommand {
         if (!Files.exists(genesisFile)) {
             GenesisFile.write(genesisFile, genesis);
         }
+        ClientFiles.writeEpochs(genesisFile, epochs);
         ClientIdentity identity = new ClientIdentity(role, memberIndex, Bytes.wrap(Ed25519Keys.derivePublicKey(seed)));
         Digest clusterId = genesis.computeSigningContext().clusterId();
         ClientFiles.writeConfig(configFile, genesisFile, memberIndex, keyFile, CallerRole.valueOf(role.name()));

@@ -1,5 +1,6 @@
 package org.nauset.cli.enrolment;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -8,8 +9,10 @@ import java.util.Objects;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -37,6 +40,14 @@ public final class ClientFiles {
         settings.put("key_file", directory.relativize(keyFile.toAbsolutePath()));
         settings.put("role", role.name().toLowerCase(Locale.ROOT));
         return ConfigFile.formatSettings(settings);
+    }
+
+    /** Writes the default epoch_file for a genesis.json, so that its clients need no validator of the genesis. */
+    public static void writeEpochs(Path genesisFile, EpochChain epochs) {
+        Path file = genesisFile.resolveSibling("genesis.epochs.json");
+        if (!epochs.getProofs().isEmpty() && !Files.exists(file)) {
+            EpochProofFile.write(file, epochs);
+        }
     }
 
     static void writeIdentity(Path file, Digest clusterId, ClientIdentity identity) {

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code nauset validator}. */
-@Command(name = "validator", description = "Runs and maintains one validator.")
+@Command(name = "validator", description = "Runs and maintains one validator.", subcommands = JoinCommand.class)
 public final class ValidatorCommand {
     @Command(name = "run", description = "Runs one validator in the foreground, until SIGTERM or SIGINT.")
     int runValidator(@Mixin ConfigOption configOption) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.grpc.HeightRange;
 import org.nauset.protocol.grpc.ValidatorStatus;
@@ -31,7 +32,10 @@ class StatusTableTest {
         reports.put(2, new StatusReport.Failure("refused\033[2J\nhere"));
 
         List<String> lines = StatusTable.formatTable(
-                DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis(), reports);
+                true,
+                EpochChain.create(
+                        DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis()),
+                reports);
 
         assertThat(lines.get(0)).isEqualTo("1 of 3 validators are active; a quorum is 3; test-only dealer keys");
         assertThat(lines.get(2)).contains("catching_up").endsWith("  catch-up at height 120 of 900");
@@ -62,7 +66,10 @@ class StatusTableTest {
                         status.setPhase(ValidatorStatus.Phase.ACTIVE).build())));
 
         List<String> lines = StatusTable.formatTable(
-                DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis(), reports);
+                true,
+                EpochChain.create(
+                        DealtCluster.dealLocalCluster(4, 1, new Random(1)).genesis()),
+                reports);
 
         assertThat(lines.get(0)).startsWith("1 of 4 validators are active");
         assertThat(lines.get(2)).contains(" active ", " restart 1-9,20-30 ");

@@ -40,11 +40,13 @@ public final class SafetyRecordKeys {
         return Collections.unmodifiableMap(records);
     }
 
+    public static boolean isForkProof(String storedKey) {
+        return ParsedKey.parseKey(storedKey).name().startsWith(FORK_PROOF_PREFIX);
+    }
+
     /** Fork proofs outlast their epoch, as evidence. */
     public static boolean isObsolete(String storedKey, int currentEpoch) {
         ParsedKey key = ParsedKey.parseKey(storedKey);
-        return key.epoch() < currentEpoch
-                && !storedKey.equals(SIGNING_KEY)
-                && !key.name().startsWith(FORK_PROOF_PREFIX);
+        return key.epoch() < currentEpoch && !storedKey.equals(SIGNING_KEY) && !isForkProof(storedKey);
     }
 }

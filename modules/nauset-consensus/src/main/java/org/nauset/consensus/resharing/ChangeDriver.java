@@ -138,6 +138,9 @@ public final class ChangeDriver {
             checkReadiness();
         }
         if (attempt != null && nowMillis >= repeatDueMillis) {
+            if (readinessObstacle != null && repeatIntervalMillis == MAX_REPEAT_INTERVAL_MILLIS) {
+                LOGGER.info("this validator is not ready for the next epoch: {}", readinessObstacle);
+            }
             queueRepetition(Math.min(MAX_REPEAT_INTERVAL_MILLIS, 2 * repeatIntervalMillis));
         }
         while (!isTaskRunning && !jobs.isEmpty()) {

@@ -198,7 +198,9 @@ public final class HostCommand implements Callable<Integer> {
             Files.createDirectories(layout.directory());
         }
         GenesisFile.write(layout.getGenesisFile(), cluster.genesis());
-        Directories.deleteTree(layout.getValidatorKeyDirectory(validatorIndex));
+        for (String name : List.of("validator.key", "beacon-share.key", "checkpoint-share.key", "tls.pem")) {
+            Files.deleteIfExists(layout.getValidatorKeyDirectory(validatorIndex).resolve(name));
+        }
         TestClusterWriter.writeValidatorFiles(
                 layout, cluster, validatorIndex, setup.metricsAddress(), createSettings(setup.scenario(), cluster));
         if (isFirstStart && !hasEmptyDisk) {

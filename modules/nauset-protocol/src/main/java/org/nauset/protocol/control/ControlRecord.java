@@ -96,8 +96,11 @@ public sealed interface ControlRecord permits StartRecord, CancelRecord, Dealing
 
     /** @param context that of the epoch that orders the record */
     default byte[] createSignedMessage(SigningContext context) {
-        return context.createMessage(
-                Domain.CONTROL_RECORD, computeStatementDigest().toBytes());
+        return createSignedMessage(context, computeStatementDigest());
+    }
+
+    static byte[] createSignedMessage(SigningContext context, Digest statementDigest) {
+        return context.createMessage(Domain.CONTROL_RECORD, statementDigest.toBytes());
     }
 
     /** @param key the current member key for a start or cancel record, and otherwise the next validator key */

@@ -20,7 +20,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
@@ -59,6 +61,12 @@ public final class JsonDocuments {
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(describeFailure(e), e);
         }
+    }
+
+    /** Returns the fields of a JSON object in their order, as a mutable map. Fails like {@link #parseDocument}. */
+    @SuppressWarnings("unchecked") // JSON names are strings.
+    public static Map<String, Object> parseFields(String json) {
+        return parseDocument(json, LinkedHashMap.class);
     }
 
     /** @throws ConfigException if {@code file} is not a {@code type}, or {@code converter} rejects its content */

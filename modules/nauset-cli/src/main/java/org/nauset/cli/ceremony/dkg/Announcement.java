@@ -1,5 +1,6 @@
 package org.nauset.cli.ceremony.dkg;
 
+import org.nauset.cli.MemberProfile;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -49,10 +50,10 @@ public record Announcement(
 
     /** @throws IllegalArgumentException if {@code document} is malformed or not signed by the keys that it holds */
     public static Announcement verifyAnnouncement(SignedDocument document) {
-        checkName(document.member());
+        MemberProfile.checkName(document.member());
         Announcement announcement = document.parseContent(Announcement.class);
-        checkAddress(NetworkAddress.parse(announcement.peerAddress));
-        checkAddress(NetworkAddress.parse(announcement.clientAddress));
+        MemberProfile.checkPort(NetworkAddress.parse(announcement.peerAddress));
+        MemberProfile.checkPort(NetworkAddress.parse(announcement.clientAddress));
         byte[] validatorPublicKey = announcement.validatorPublicKey.toByteArray();
         if (!Ed25519Keys.isAdmissibleKey(announcement.memberPublicKey.toByteArray())
                 || !Ed25519Keys.isAdmissibleKey(validatorPublicKey)) {
@@ -70,21 +71,6 @@ public record Announcement(
                     .formatted(announcement.encryptionKeys.getLength(), ENCRYPTION_KEYS_SIZE_BYTES));
         }
         return announcement;
-    }
-
-    /** Names become file names, also on file systems that ignore case. */
-    public static void checkName(String name) {
-        if (!name.matches("[a-z0-9][a-z0-9-]{0,62}")) {
-            throw new IllegalArgumentException(
-                    "name=\"%.80s\"; expected 1 to 63 lower-case letters, digits or hyphens, without a leading hyphen"
-                            .formatted(name));
-        }
-    }
-
-    public static void checkAddress(NetworkAddress address) {
-        if (address.port() == 0) {
-            throw new IllegalArgumentException("address=" + address + "; expected a port above 0");
-        }
     }
 
     Bytes getEncryptionKey(int dealerIndex) {

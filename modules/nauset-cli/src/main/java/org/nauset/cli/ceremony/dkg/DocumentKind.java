@@ -7,5 +7,6 @@ public enum DocumentKind {
     COMPLAINT,
     RESULT,
     REPAIR,
-    INSTALLATION
+    INSTALLATION,
+    ACTIVATION
 }

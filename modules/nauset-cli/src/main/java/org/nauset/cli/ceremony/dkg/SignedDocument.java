@@ -34,7 +34,7 @@ public record SignedDocument(DocumentKind kind, String member, String content, B
     }
 
     /** @throws IllegalArgumentException if the content is not a {@code type} */
-    <T> T parseContent(Class<T> type) {
+    public <T> T parseContent(Class<T> type) {
         return JsonDocuments.parseDocument(content, type);
     }
 

@@ -1,0 +1,36 @@
+package org.nauset.cli;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.epoch.StoredProofs;
+import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.file.EpochProofFile;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.validator.config.DirectorySecretStore;
+import picocli.CommandLine.Option;
+
+/** The {@code --epochs} option, as a picocli mixin. */
+public final class EpochsOption {
+    @Option(
+            names = "--epochs",
+            paramLabel = "PATH",
+            description =
+                    "Epoch proofs: the file of `reconfigure status --export-epochs`, or a validator's keys/epochs.")
+    @Nullable
+    Path path;
+
+    /** Only epoch 0, if the option is not given. */
+    public EpochChain readEpochs(Genesis genesis) {
+        if (path == null) {
+            return EpochChain.create(genesis);
+        }
+        return Files.isDirectory(path) ? readKeyDirectory(path, genesis) : EpochProofFile.read(path, genesis);
+    }
+
+    /** The proofs that a validator has stored. A missing directory has none. */
+    public static EpochChain readKeyDirectory(Path directory, Genesis genesis) {
+        return new StoredProofs(genesis, new DirectorySecretStore(directory), new NativeKeyDecoder()).getChain();
+    }
+}

@@ -1,0 +1,40 @@
+package org.nauset.cli.audit;
+
+import com.google.common.collect.Lists;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.unit.ForkProof;
+
+/** A verified fork proof, and the epoch in which both headers were signed. */
+record ProvenFork(Epoch epoch, ForkProof proof) {
+    /**
+     * A proof does not name its epoch, but its signatures cover it.
+     *
+     * @throws MalformedException with the reason in the newest epoch, if proof is valid in none
+     */
+    static ProvenFork verifyProof(EpochChain epochs, ForkProof proof) {
+        String reason = "";
+        for (Epoch epoch : epochs.getEpochs()) {
+            try {
+                proof.verifyProof(
+                        epoch.getSigningContext(),
+                        Lists.transform(
+                                epoch.committee().members(),
+                                member -> Ed25519Keys.decodeVerifyingKey(
+                                        member.validatorPublicKey().toByteArray())));
+                return new ProvenFork(epoch, proof);
+            } catch (MalformedException e) {
+                reason = e.getMessage();
+            }
+        }
+        throw new MalformedException("%s up to epoch=%s; a proof of a later epoch needs --epochs"
+                .formatted(reason, epochs.getNewest().getNumber()));
+    }
+
+    Member getForker() {
+        return epoch.committee().members().get(proof.getForker());
+    }
+}

@@ -1,0 +1,103 @@
+package org.nauset.cli.reconfigure;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.ChangeStatus;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
+
+/**
+ * What the validators of the newest known epoch report. Validators are named by member index.
+ *
+ * @param state has a counter and a start record that f + 1 validators confirm, and no more progress than an honest one
+ * @param statuses of the validators that confirm state
+ * @param errors why other validators have not answered
+ */
+public record ClusterView(
+        EpochChain epochs, ChangeState state, Map<Integer, ChangeStatus> statuses, Map<Integer, String> errors) {
+    private record ChangeIdentity(long counter, @Nullable StartRecord start) {}
+
+    /** Empty unless f + 1 validators are in the newest epoch and agree. */
+    static Optional<ClusterView> findAgreement(
+            EpochChain epochs, Map<Integer, ChangeStatus> reports, Map<Integer, String> errors) {
+        Committee committee = epochs.getNewest().committee();
+        Map<ChangeIdentity, Map<Integer, ChangeStatus>> groups = new HashMap<>();
+        reports.forEach((memberIndex, status) -> {
+            if (status.epoch() == committee.epoch() && committee.findMember(memberIndex) != null) {
+                groups.computeIfAbsent(
+                                new ChangeIdentity(
+                                        status.state().counter(), status.state().start()),
+                                _ -> new TreeMap<>())
+                        .put(memberIndex, status);
+            }
+        });
+        return groups.values().stream()
+                .flatMap(group -> group.values().stream()
+                        .map(ChangeStatus::state)
+                        .sorted(Comparator.comparing(ChangeState::phase)
+                                .thenComparingInt(state -> state.dealings().size())
+                                .reversed())
+                        .skip(committee.getFaultBound())
+                        .limit(1)
+                        .map(state -> new ClusterView(epochs, state, group, errors)))
+                .max(Comparator.comparingLong(view -> view.state.counter()));
+    }
+
+    public Epoch getEpoch() {
+        return epochs.getNewest();
+    }
+
+    public Committee getCommittee() {
+        return getEpoch().committee();
+    }
+
+    public List<Integer> findBlockingMembers() {
+        return ChangeStatus.findBlockingMembers(statuses.values(), getCommittee());
+    }
+
+    /** The valid approvals that any validator holds, by statement digest. */
+    Map<Digest, Signatures> collectApprovals() {
+        Map<Digest, Signatures> collected = new TreeMap<>();
+        statuses.values().forEach(status -> addValidApprovals(status, collected));
+        return collected;
+    }
+
+    /** Stops at the first invalid approval, which proves the validator faulty. */
+    private void addValidApprovals(ChangeStatus status, Map<Digest, Signatures> collected) {
+        for (ChangeStatus.PendingApprovals pending : status.pendingApprovals()) {
+            Digest digest = pending.statementDigest();
+            for (Map.Entry<Integer, Bytes> approval :
+                    pending.signatures().byMember().entrySet()) {
+                Signatures known = collected.getOrDefault(digest, Signatures.NONE);
+                if (known.hasSigner(approval.getKey())) {
+                    continue;
+                }
+                Member signer = getCommittee().findMember(approval.getKey());
+                if (signer == null
+                        || !Ed25519Keys.decodeVerifyingKey(
+                                        signer.memberPublicKey().toByteArray())
+                                .verify(
+                                        ControlRecord.createSignedMessage(
+                                                getEpoch().getSigningContext(), digest),
+                                        approval.getValue().toByteArray())) {
+                    return;
+                }
+                collected.put(digest, known.addSignature(approval.getKey(), approval.getValue()));
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package org.nauset.cli.reconfigure;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
+import org.nauset.cli.MemberProfile;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.file.ApprovalFile;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
+
+/** What a member checks and reads before it signs, beyond the rules that validators enforce. */
+final class ProposalReview {
+    private final EpochChain epochs;
+    private final ApprovalFile file;
+    private final Proposal proposal;
+    private final Committee current;
+    private final Committee next;
+
+    ProposalReview(EpochChain epochs, ApprovalFile file) {
+        this.epochs = epochs;
+        this.file = file;
+        proposal = file.record().proposal();
+        current = epochs.getNewest().committee();
+        next = proposal.committee();
+    }
+
+    void checkProposal(boolean allowsManyAbsent) {
+        ChangeState.INITIAL.verifyPartialRecord(file.record(), epochs.getNewest(), new NativeKeyDecoder());
+        MalformedException.checkRange(
+                "protocol_version",
+                next.protocolVersion(),
+                current.protocolVersion(),
+                Committee.NEWEST_PROTOCOL_VERSION);
+        MalformedException.checkRange(
+                "reset_timestamp_millis",
+                proposal.resetTimestampMillis(),
+                0,
+                Instant.now().toEpochMilli());
+        for (Member member : next.members()) {
+            Member previous = current.findMember(member.memberIndex());
+            if (previous == null || !previous.withAbsence(member.isAbsent()).equals(member)) {
+                checkChangedMember(member, previous);
+            }
+        }
+        if (next.getAbsentCount()
+                        > Math.max(next.getFaultBound() / 2, proposal.keepsShares() ? current.getAbsentCount() : 0)
+                && !allowsManyAbsent) {
+            throw new CommandException(describeMargin() + " To accept that, pass --allow-many-absent");
+        }
+    }
+
+    /** One line per difference, then the margins. Call {@link #checkProposal} first. */
+    List<String> describeProposal() {
+        List<String> lines = new ArrayList<>();
+        lines.add("Epoch %s -> %s, with %s shares:"
+                .formatted(current.epoch(), next.epoch(), proposal.keepsShares() ? "the same" : "new"));
+        describeChange(lines, "validator_count", current.getValidatorCount(), next.getValidatorCount());
+        describeChange(lines, "next_member_index", current.nextMemberIndex(), next.nextMemberIndex());
+        describeChange(lines, "protocol_version", current.protocolVersion(), next.protocolVersion());
+        Map<String, Object> nextParameters = ParameterFields.listFields(next.parameters());
+        ParameterFields.listFields(current.parameters())
+                .forEach((name, value) -> describeChange(lines, name, value, nextParameters.get(name)));
+        if (proposal.resetTimestampMillis() > 0) {
+            lines.add("  reset block time to " + Instant.ofEpochMilli(proposal.resetTimestampMillis()));
+        }
+        current.members().stream()
+                .filter(member -> next.findMember(member.memberIndex()) == null)
+                .forEach(member -> lines.add("  remove " + formatMember(member) + " and revoke its clients"));
+        next.members().forEach(member -> describeMember(lines, member));
+        lines.add(describeMargin());
+        lines.add(describeReleasedClients());
+        return lines;
+    }
+
+    private void checkChangedMember(Member member, @Nullable Member previous) {
+        MemberProfile.checkNameAndAddresses(
+                member.name(),
+                NetworkAddress.parse(member.peerAddress()),
+                NetworkAddress.parse(member.clientAddress()));
+        if (file.announcements().stream()
+                .noneMatch(announcement -> announcement.member().equals(member.withAbsence(false)))) {
+            throw new CommandException(formatMember(member) + " has not announced these keys and addresses");
+        }
+        if (previous != null
+                && !previous.name().equals(member.name())
+                && !previous.memberPublicKey().equals(member.memberPublicKey())) {
+            throw new CommandException("%s announces the index of %s; a new member needs at least next_member_index=%s"
+                    .formatted(member.name(), formatMember(previous), current.nextMemberIndex()));
+        }
+        if (next.members().stream()
+                        .filter(other -> other.name().equals(member.name()))
+                        .count()
+                > 1) {
+            throw new CommandException("name=" + member.name() + " occurs twice");
+        }
+        for (Bytes key : member.listPublicKeys()) {
+            boolean wasUsed = epochs.getEpochs().stream()
+                    .flatMap(epoch -> epoch.committee().members().stream())
+                    .anyMatch(other -> other.listPublicKeys().contains(key));
+            if (wasUsed
+                    && (previous == null
+                            || previous.listPublicKeys().indexOf(key)
+                                    != member.listPublicKeys().indexOf(key))) {
+                throw new CommandException("%s announces public_key=%s, which has been in use before"
+                        .formatted(formatMember(member), key.toHex()));
+            }
+        }
+    }
+
+    private void describeMember(List<String> lines, Member member) {
+        Member previous = current.findMember(member.memberIndex());
+        Map<String, Object> fields = listFields(member);
+        if (previous == null) {
+            lines.add("  add " + formatMember(member) + " " + fields);
+        } else {
+            listFields(previous)
+                    .forEach((name, value) ->
+                            describeChange(lines, formatMember(previous) + " " + name, value, fields.get(name)));
+        }
+    }
+
+    private String describeMargin() {
+        return "With absent_count=%s, the cluster stops for good if %s of the other %s validators defect or lose their shares."
+                .formatted(
+                        next.getAbsentCount(),
+                        next.getFaultBound() - next.getAbsentCount() + 1,
+                        next.listRecipients().size());
+    }
+
+    private String describeReleasedClients() {
+        Committee first = epochs.getEpoch(0).committee();
+        long reachableCount = first.members().stream()
+                .filter(original -> {
+                    Member member = next.findRecipient(original.memberIndex());
+                    return member != null
+                            && member.validatorPublicKey().equals(original.validatorPublicKey())
+                            && member.clientAddress().equals(original.clientAddress());
+                })
+                .count();
+        return "Clients of release 0.1.0 will reach %s validators, and need %s to discover their start."
+                .formatted(reachableCount, first.getQuorumSize());
+    }
+
+    private static Map<String, Object> listFields(Member member) {
+        return new TreeMap<>(Map.of(
+                "name",
+                member.name(),
+                "peer_address",
+                member.peerAddress(),
+                "client_address",
+                member.clientAddress(),
+                "validator_public_key",
+                member.validatorPublicKey().toHex(),
+                "member_public_key",
+                member.memberPublicKey().toHex(),
+                "is_absent",
+                member.isAbsent()));
+    }
+
+    private static void describeChange(List<String> lines, String name, Object oldValue, @Nullable Object newValue) {
+        if (!oldValue.equals(newValue)) {
+            lines.add("  %s: %s -> %s".formatted(name, oldValue, newValue));
+        }
+    }
+
+    private static String formatMember(Member member) {
+        return "member " + member.memberIndex() + " (" + member.name() + ")";
+    }
+}

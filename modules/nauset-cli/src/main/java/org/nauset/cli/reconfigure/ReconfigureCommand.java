@@ -1,0 +1,223 @@
+package org.nauset.cli.reconfigure;
+
+import static org.nauset.cli.StandardOutput.printLine;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
+import org.nauset.cli.ConfigOption;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.control.CancelRecord;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochProof;
+import org.nauset.protocol.file.ApprovalFile;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.EpochProofFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nauset reconfigure}. */
+@Command(
+        name = "reconfigure",
+        description = "Changes the members, keys, addresses, parameters or protocol version of a running cluster.")
+public final class ReconfigureCommand {
+    record ProposalLine(Bytes proposalDigest, int epoch) {}
+
+    /** The options of the commands that show a proposal, as a picocli mixin. */
+    static final class ReviewOptions {
+        @Mixin
+        ConfigOption configOption;
+
+        @Option(
+                names = "--allow-many-absent",
+                description = "Accepts more absent members than half of the fault bound.")
+        boolean allowsManyAbsent;
+
+        void reviewProposal(ClusterView view, ApprovalFile proposal) {
+            ProposalReview review = new ProposalReview(view.epochs(), proposal);
+            review.checkProposal(allowsManyAbsent);
+            review.describeProposal().forEach(System.err::println);
+        }
+    }
+
+    @Command(
+            name = "propose",
+            description = "Writes the next configuration. Without changes it is a refresh, which renews all shares.")
+    void proposeChange(
+            @Mixin ReviewOptions options,
+            @Mixin ProposalOptions changes,
+            @Option(names = "--output", required = true, paramLabel = "FILE", description = "The new proposal file.")
+                    Path outputFile) {
+        if (Files.exists(outputFile)) {
+            throw new ConfigException(outputFile, "already exists");
+        }
+        useClient(options.configOption, (client, _) -> {
+            ClusterView view = client.queryCluster();
+            if (view.state().start() != null) {
+                throw new CommandException("a change is running; wait for its epoch, or cancel it");
+            }
+            ApprovalFile proposal =
+                    changes.createProposal(view.getEpoch(), view.state().counter());
+            options.reviewProposal(view, proposal);
+            proposal.write(outputFile);
+            printProposalLine(proposal.record());
+            System.err.printf(
+                    "Next, distribute the file. %s members run: nauset reconfigure approve --config member.toml %s%n",
+                    view.getCommittee().getQuorumSize(), outputFile);
+        });
+    }
+
+    @Command(
+            name = "approve",
+            description = "Prints a proposal, signs it and sends the approval to every validator. Safe to repeat.")
+    void approveChange(
+            @Mixin ReviewOptions options,
+            @Option(names = "--dry-run", description = "Only checks and prints the proposal.") boolean isDryRun,
+            @Parameters(paramLabel = "PROPOSAL", description = "The output of `reconfigure propose`.")
+                    Path proposalFile) {
+        useClient(options.configOption, (client, credentials) -> {
+            ClusterView view = client.queryCluster();
+            ApprovalFile proposal =
+                    ApprovalFile.read(proposalFile, view.getEpoch().clusterId());
+            if (hasStarted(view, proposal.record().proposal())) {
+                System.err.println("A quorum has already approved this proposal.");
+                return;
+            }
+            options.reviewProposal(view, proposal);
+            if (isDryRun) {
+                printProposalLine(proposal.record());
+            } else {
+                signAndSend(client, credentials, view, proposal.record());
+            }
+        });
+    }
+
+    @Command(
+            name = "cancel",
+            description = "Approves the end of the running change, and the withdrawal of all approvals so far.")
+    void cancelChange(@Mixin ConfigOption configOption) {
+        useClient(configOption, (client, credentials) -> {
+            ClusterView view = client.queryCluster();
+            if (view.state().start() == null) {
+                System.err.println(
+                        "No change is running. A quorum of cancellations only invalidates the existing proposal files.");
+            }
+            signAndSend(client, credentials, view, new CancelRecord(view.state().counter(), Signatures.NONE));
+        });
+    }
+
+    @Command(
+            name = "status",
+            description = "Prints the epoch, the approvals so far and the members for which a change waits.")
+    void printStatus(
+            @Mixin ConfigOption configOption,
+            @Option(
+                            names = "--export-epochs",
+                            paramLabel = "FILE",
+                            description = "Writes the verified epoch proofs to this file.")
+                    @Nullable
+                    Path epochsFile,
+            @Option(
+                            names = "--wait-for-epoch",
+                            defaultValue = "0",
+                            paramLabel = "E",
+                            description = "First waits until this epoch has started.")
+                    int expectedEpoch,
+            @Option(
+                            names = "--timeout-seconds",
+                            defaultValue = "120",
+                            paramLabel = "S",
+                            description = "The limit of that wait. Default: 120.")
+                    int timeoutSeconds) {
+        long deadlineNanos = System.nanoTime()
+                + TimeUnit.SECONDS.toNanos(
+                        MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+        useClient(configOption, (client, _) -> {
+            ClusterView view = client.queryCluster();
+            while (view.getEpoch().getNumber() < expectedEpoch && System.nanoTime() - deadlineNanos < 0) {
+                Uninterruptibles.sleepUninterruptibly(ChangeClient.POLL_INTERVAL);
+                view = client.queryCluster();
+            }
+            printLine(StatusLine.create(view));
+            if (view.getEpoch().getNumber() < expectedEpoch) {
+                throw new CommandException(
+                        "epoch=%s has not started within timeout_seconds=%s".formatted(expectedEpoch, timeoutSeconds));
+            } else if (epochsFile != null) {
+                EpochProofFile.write(epochsFile, view.epochs());
+            }
+        });
+    }
+
+    /** @throws CommandException if proposal has not started and can no longer start */
+    private static boolean hasStarted(ClusterView view, Proposal proposal) {
+        if (Stream.concat(
+                        view.epochs().getProofs().stream().map(EpochProof::start),
+                        Stream.ofNullable(view.state().start()))
+                .anyMatch(start -> start.proposal().equals(proposal))) {
+            return true;
+        }
+        int nextEpoch = view.getEpoch().getNumber() + 1;
+        if (proposal.committee().epoch() != nextEpoch
+                || proposal.counter() != view.state().counter()) {
+            throw new CommandException(
+                    "the proposal has epoch=%s and counter=%s; expected %s and %s, because of another change or a cancellation. Propose it again"
+                            .formatted(
+                                    proposal.committee().epoch(),
+                                    proposal.counter(),
+                                    nextEpoch,
+                                    view.state().counter()));
+        }
+        return false;
+    }
+
+    private static void signAndSend(
+            ChangeClient client, Credentials credentials, ClusterView view, ControlRecord record) {
+        credentials.checkRole(CallerRole.MEMBER);
+        int memberIndex = credentials.getCaller().memberIndex();
+        // A quorum of approvals then implies that the validators of release 0.1.0, which skip records, lack a quorum.
+        if (view.getEpoch().getNumber() == 0
+                && view.state().counter() == 0
+                && view.errors().containsKey(memberIndex)) {
+            throw new CommandException(
+                    "the first approval needs this member's own validator, running a release after 0.1.0: "
+                            + view.errors().get(memberIndex));
+        }
+        ControlRecord sent = client.sendApprovals(
+                view, record.addSignature(view.getEpoch().getSigningContext(), memberIndex, credentials.getKey()));
+        printLine(StatusLine.ApprovalLine.create(view, sent.computeStatementDigest(), sent.signatures()));
+        System.err.printf(
+                "%s members have approved; it takes %s. Follow it with: nauset reconfigure status%n",
+                sent.signatures().getCount(), view.getCommittee().getQuorumSize());
+    }
+
+    private static void useClient(ConfigOption configOption, BiConsumer<ChangeClient, Credentials> action) {
+        ClientConfig config = ClientConfig.read(configOption.getFile());
+        try (ClientContext context = ClientContext.open(config)) {
+            Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.MEMBER);
+            try (ChangeClient client = new ChangeClient(context, credentials)) {
+                action.accept(client, credentials);
+            }
+        }
+    }
+
+    private static void printProposalLine(StartRecord start) {
+        printLine(new ProposalLine(
+                start.computeStatementDigest().toBytes(),
+                start.proposal().committee().epoch()));
+    }
+}

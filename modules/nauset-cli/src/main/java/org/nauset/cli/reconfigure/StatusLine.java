@@ -1,0 +1,96 @@
+package org.nauset.cli.reconfigure;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.control.CancelRecord;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.ChangeStatus;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
+/**
+ * The output of {@code reconfigure status}.
+ *
+ * @param members names by member index
+ * @param obstacles by name, each validator's own account of why it is not ready
+ */
+record StatusLine(
+        int epoch,
+        long startHeight,
+        int protocolVersion,
+        Map<Integer, String> members,
+        List<String> absentMembers,
+        int nextMemberIndex,
+        ProtocolParameters parameters,
+        ChangeState.Phase phase,
+        @Nullable Bytes proposalDigest,
+        int dealingCount,
+        int quorumSize,
+        List<ApprovalLine> pendingApprovals,
+        List<String> blockingMembers,
+        Map<String, String> obstacles,
+        Map<String, String> errors) {
+
+    /** @param proposalDigest null for the cancellation */
+    record ApprovalLine(@Nullable Bytes proposalDigest, int approvalCount, List<String> missingMembers) {
+        static ApprovalLine create(ClusterView view, Digest statementDigest, Signatures approvals) {
+            boolean isCancellation = statementDigest.equals(
+                    new CancelRecord(view.state().counter(), Signatures.NONE).computeStatementDigest());
+            return new ApprovalLine(
+                    isCancellation ? null : statementDigest.toBytes(),
+                    approvals.getCount(),
+                    listNames(view.getCommittee(), member -> !approvals.hasSigner(member.memberIndex())));
+        }
+    }
+
+    static StatusLine create(ClusterView view) {
+        Committee committee = view.getCommittee();
+        Map<Integer, String> names = new TreeMap<>();
+        Map<String, String> obstacles = new LinkedHashMap<>();
+        Map<String, String> errors = new LinkedHashMap<>();
+        for (Member member : committee.members()) {
+            names.put(member.memberIndex(), member.name());
+            ChangeStatus status = view.statuses().get(member.memberIndex());
+            obstacles.put(member.name(), status == null ? "" : status.obstacle());
+            errors.put(member.name(), view.errors().getOrDefault(member.memberIndex(), ""));
+        }
+        obstacles.values().removeIf(String::isEmpty);
+        errors.values().removeIf(String::isEmpty);
+        StartRecord start = view.state().start();
+        List<Integer> blockingMembers = view.findBlockingMembers();
+        return new StatusLine(
+                committee.epoch(),
+                view.getEpoch().startHeight(),
+                committee.protocolVersion(),
+                names,
+                listNames(committee, Member::isAbsent),
+                committee.nextMemberIndex(),
+                committee.parameters(),
+                view.state().phase(),
+                start == null ? null : start.computeStatementDigest().toBytes(),
+                view.state().dealings().size(),
+                committee.getQuorumSize(),
+                view.collectApprovals().entrySet().stream()
+                        .map(entry -> ApprovalLine.create(view, entry.getKey(), entry.getValue()))
+                        .toList(),
+                start == null
+                        ? List.of()
+                        : listNames(
+                                start.proposal().committee(), member -> blockingMembers.contains(member.memberIndex())),
+                obstacles,
+                errors);
+    }
+
+    private static List<String> listNames(Committee committee, Predicate<Member> filter) {
+        return committee.members().stream().filter(filter).map(Member::name).toList();
+    }
+}

@@ -1,0 +1,237 @@
+package org.nauset.cli.validator;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
+import org.nauset.cli.EpochsOption;
+import org.nauset.cli.KeyFiles;
+import org.nauset.cli.MemberProfile;
+import org.nauset.cli.StandardOutput;
+import org.nauset.cli.enrolment.ClientFiles;
+import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.control.Announcement;
+import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.file.AnnouncementFile;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.validator.config.DirectorySecretStore;
+import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.config.ValidatorCredentials;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nauset validator join}. */
+@Command(
+        name = "join",
+        description = "Creates the keys and the announcement of a new member, or of new keys or addresses.")
+final class JoinCommand implements Runnable {
+    record AnnouncementLine(int memberIndex, String name, Bytes validatorPublicKey, Bytes memberPublicKey) {}
+
+    @Option(names = "--dir", paramLabel = "D", description = "Creates a validator in this directory.")
+    @Nullable
+    Path directory;
+
+    @Option(names = "--genesis", paramLabel = "FILE", description = "With --dir: the cluster's genesis file.")
+    @Nullable
+    Path genesisFile;
+
+    @Option(
+            names = "--index",
+            paramLabel = "I",
+            description = "With --dir: the member's index. A new one is at least next_member_index.")
+    @Nullable
+    Integer memberIndex;
+
+    @Mixin
+    EpochsOption epochsOption;
+
+    @Option(
+            names = "--metrics-address",
+            paramLabel = "HOST:PORT",
+            description = "With --dir: the address of the metrics and health checks.")
+    @Nullable
+    String metricsAddress;
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "In place of --dir: an existing validator, which may be running.")
+    @Nullable
+    Path configFile;
+
+    @Option(names = "--keep-validator-key", description = "With --config: announces the current validator key.")
+    boolean keepsValidatorKey;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "The member's name. Default: the current one.")
+    @Nullable
+    String name;
+
+    @Option(
+            names = "--peer-address",
+            paramLabel = "HOST:PORT",
+            description = "For other validators. Default: the current one.")
+    @Nullable
+    String peerAddress;
+
+    @Option(
+            names = "--client-address",
+            paramLabel = "HOST:PORT",
+            description = "For gateways and readers. Default: the current one.")
+    @Nullable
+    String clientAddress;
+
+    @Option(names = "--member-key", paramLabel = "FILE", description = "The member key to announce.")
+    @Nullable
+    Path memberKeyFile;
+
+    @Option(
+            names = "--new-member-key",
+            paramLabel = "FILE",
+            description = "Generates and announces a member key. Default for a new member: D/member.key.")
+    @Nullable
+    Path newMemberKeyFile;
+
+    @Option(
+            names = "--output",
+            paramLabel = "FILE",
+            description = "The announcement. Default: announcement.json beside validator.toml.")
+    @Nullable
+    Path outputFile;
+
+    @Override
+    public void run() {
+        if (memberKeyFile != null && newMemberKeyFile != null) {
+            throw new CommandException("expected only one of --member-key and --new-member-key");
+        } else if (directory != null
+                && genesisFile != null
+                && memberIndex != null
+                && configFile == null
+                && !keepsValidatorKey) {
+            writeAnnouncement(directory, createValidator(directory, GenesisFile.read(genesisFile), memberIndex));
+        } else if (configFile != null
+                && directory == null
+                && genesisFile == null
+                && memberIndex == null
+                && metricsAddress == null) {
+            writeAnnouncement(configFile.resolveSibling(""), updateValidator(ValidatorConfig.read(configFile)));
+        } else {
+            throw new CommandException(
+                    "expected either --dir with --genesis and --index, or --config, each with only its own options");
+        }
+    }
+
+    private Announcement createValidator(Path newDirectory, Genesis genesis, int index) {
+        EpochChain epochs = epochsOption.readEpochs(genesis);
+        Member current = findCurrentMember(epochs, index);
+        MemberProfile profile = createProfile(index, current);
+        Map<String, ?> settings = metricsAddress == null
+                ? Map.of()
+                : Map.of("metrics_listen_address", NetworkAddress.parse(metricsAddress));
+        ValidatorJoin.checkNewDirectory(newDirectory, genesis);
+        if (current == null && memberKeyFile == null && newMemberKeyFile == null) {
+            newMemberKeyFile = newDirectory.resolve("member.key");
+        }
+        Path keyFile = prepareMemberKeyFile();
+        Announcement announcement =
+                ValidatorJoin.createValidator(newDirectory, genesis, epochs, profile, readKey(keyFile), settings);
+        Path copiedGenesisFile = newDirectory.resolve("genesis.json");
+        ClientFiles.writeConfig(
+                newDirectory.resolve("member.toml"), copiedGenesisFile, index, keyFile, CallerRole.MEMBER);
+        ClientFiles.writeEpochs(copiedGenesisFile, epochs);
+        return announcement;
+    }
+
+    private Announcement updateValidator(ValidatorConfig config) {
+        Path keyDirectory = config.credentials().epochKeyDirectory();
+        EpochChain epochs = EpochsOption.readKeyDirectory(keyDirectory, config.genesis());
+        Member current = findCurrentMember(epochs, config.validatorIndex());
+        MemberProfile profile = createProfile(config.validatorIndex(), current);
+        SigningKey memberKey = readKey(prepareMemberKeyFile());
+        SigningKey validatorKey =
+                keepsValidatorKey ? findCurrentKey(config, current) : ValidatorJoin.addReplacementKey(keyDirectory);
+        return profile.signAnnouncement(epochs, validatorKey, memberKey);
+    }
+
+    private static SigningKey findCurrentKey(ValidatorConfig config, @Nullable Member current) {
+        ValidatorCredentials credentials = config.credentials();
+        if (current == null) {
+            return credentials.validatorKey();
+        }
+        SigningKey key = new EpochSecrets(
+                        new DirectorySecretStore(config.credentials().epochKeyDirectory()),
+                        new NativeSignatureSchemes(),
+                        credentials.validatorKey(),
+                        null)
+                .findValidatorKey(current.validatorPublicKey());
+        if (key == null) {
+            throw new CommandException(
+                    "this validator lacks the member's current validator key; omit --keep-validator-key");
+        }
+        return key;
+    }
+
+    /** Returns null for a new member. */
+    private static @Nullable Member findCurrentMember(EpochChain epochs, int index) {
+        Committee committee = epochs.getNewest().committee();
+        Member current = committee.findMember(index);
+        if (current == null && index < committee.nextMemberIndex()) {
+            throw new CommandException("index=%s; expected a current member's, or at least next_member_index=%s"
+                    .formatted(index, committee.nextMemberIndex()));
+        }
+        return current;
+    }
+
+    private MemberProfile createProfile(int index, @Nullable Member current) {
+        Optional<Member> defaults = Optional.ofNullable(current);
+        return new MemberProfile(
+                index,
+                selectValue("--name", name, defaults.map(Member::name)),
+                NetworkAddress.parse(selectValue("--peer-address", peerAddress, defaults.map(Member::peerAddress))),
+                NetworkAddress.parse(
+                        selectValue("--client-address", clientAddress, defaults.map(Member::clientAddress))));
+    }
+
+    private static String selectValue(String optionName, @Nullable String value, Optional<String> currentValue) {
+        return value != null
+                ? value
+                : currentValue.orElseThrow(() -> new CommandException("a new member needs " + optionName));
+    }
+
+    private Path prepareMemberKeyFile() {
+        if (memberKeyFile != null) {
+            return memberKeyFile;
+        } else if (newMemberKeyFile == null) {
+            throw new CommandException("an existing member needs --member-key or --new-member-key");
+        }
+        KeyFiles.generateSeedFile(newMemberKeyFile, new SecureRandom());
+        return newMemberKeyFile;
+    }
+
+    private static SigningKey readKey(Path file) {
+        return Ed25519Keys.createSigningKey(SecretKeyFile.read(file));
+    }
+
+    private void writeAnnouncement(Path validatorDirectory, Announcement announcement) {
+        Path file = outputFile != null ? outputFile : validatorDirectory.resolve("announcement.json");
+        AnnouncementFile.write(file, announcement);
+        Member member = announcement.member();
+        StandardOutput.printLine(new AnnouncementLine(
+                member.memberIndex(), member.name(), member.validatorPublicKey(), member.memberPublicKey()));
+        System.err.printf(
+                "Wrote the public file %s. Next, back up the keys, keep the validator running, and have a member run: nauset reconfigure propose --config member.toml --announcement FILE --output proposal.json%n",
+                file);
+    }
+}

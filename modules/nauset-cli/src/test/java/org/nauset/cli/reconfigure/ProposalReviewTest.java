@@ -1,0 +1,85 @@
+package org.nauset.cli.reconfigure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nauset.protocol.control.SampleChange.EPOCH;
+import static org.nauset.protocol.control.SampleChange.createKey;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nauset.cli.MemberProfile;
+import org.nauset.protocol.control.Announcement;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.file.ApprovalFile;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
+class ProposalReviewTest {
+    private EpochChain epochs = EpochChain.create(SampleChange.CLUSTER.genesis());
+
+    @Test
+    void refusesAnAddressThatTheMemberHasNotAnnounced() {
+        Announcement announced = announceMember(7, "bank", "a:1");
+        assertThatCode(() -> checkProposal(announced.member(), announced)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> checkProposal(announceMember(7, "bank", "b:1").member(), announced))
+                .hasMessage("member 7 (bank) has not announced these keys and addresses");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, bank, announces the index of member 6", "7, member-2, name=member-2 occurs twice"})
+    void refusesAnotherMembersIndexOrName(int index, String name, String expectedReason) {
+        Announcement announced = announceMember(index, name, "a:1");
+        assertThatThrownBy(() -> checkProposal(announced.member(), announced)).hasMessageContaining(expectedReason);
+    }
+
+    @Test
+    void refusesTheReplayedAnnouncementOfAReplacedKey() {
+        Announcement replayed = announceMember(6, "member-6", "a:1");
+        for (Member member : List.of(replayed.member(), EPOCH.committee().findMember(6))) {
+            Proposal proposal = new ProposalBuilder(epochs.getNewest().committee(), 0)
+                    .putMember(member)
+                    .build();
+            epochs = epochs.appendTrusted(SampleChange.createProof(new StartRecord(proposal, Signatures.NONE), 9));
+        }
+        assertThatThrownBy(() -> checkProposal(replayed.member(), replayed))
+                .hasMessageContaining("has been in use before");
+    }
+
+    @Test
+    void namesAnUnknownOrMalformedParameter() {
+        ProtocolParameters parameters = EPOCH.committee().parameters();
+        assertThat(ParameterFields.replaceFields(parameters, Map.of("fixed_votes", "10"))
+                        .fixedVotes())
+                .isEqualTo("10");
+        assertThatThrownBy(() -> ParameterFields.replaceFields(parameters, Map.of("color", "1")))
+                .hasMessageContaining("color");
+        assertThatThrownBy(() -> ParameterFields.replaceFields(parameters, Map.of("sequence_window", "x")))
+                .hasMessageContaining("sequence_window");
+    }
+
+    private Announcement announceMember(int index, String name, String peerAddress) {
+        return new MemberProfile(index, name, NetworkAddress.parse(peerAddress), NetworkAddress.parse("a:2"))
+                .signAnnouncement(epochs, createKey(1), createKey(2));
+    }
+
+    private void checkProposal(Member member, Announcement announcement) {
+        Proposal proposal = new ProposalBuilder(epochs.getNewest().committee(), 0)
+                .putMember(member)
+                .build();
+        new ProposalReview(
+                        epochs,
+                        new ApprovalFile(
+                                EPOCH.clusterId(), new StartRecord(proposal, Signatures.NONE), List.of(announcement)))
+                .checkProposal(false);
+    }
+}

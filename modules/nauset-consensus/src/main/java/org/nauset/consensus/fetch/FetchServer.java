@@ -39,13 +39,18 @@ public final class FetchServer {
     private static final long TOTAL_BYTES_PER_MILLISECOND = 8 * PEER_BYTES_PER_MILLISECOND;
 
     static final long BURST_BYTES = 4L << 20;
+    /** The burst of a peer whose own units are current, so that it needs only a few rounds. It exceeds the relays' debt. */
+    private static final long CURRENT_PEER_BURST_BYTES = 3 * BURST_BYTES / 8;
+    /** A peer is current up to this many rounds below the quorum round. */
+    private static final int CURRENT_PEER_ROUNDS = 4;
+    /** A peer that lacks a certified unit this far below its own newest one gets the block instead. */
+    private static final int SERVED_ROUNDS_BELOW_PEER = 32;
     /** What visiting one unit and sending its header and parent list cost. */
     private static final long UNIT_COST_BYTES = 1024;
 
     /** What a millisecond of serving costs: one peer gets at most 1% of the thread, and all together 8%. */
     private static final long MILLISECOND_COST_BYTES = 100 * PEER_BYTES_PER_MILLISECOND;
 
-    private final int validatorCount;
     private final UnitGraph graph;
     private final AlertSender alertSender;
     private final AlertCertificates certificates;
@@ -61,10 +66,10 @@ public final class FetchServer {
         this.graph = graph;
         this.alertSender = alertSender;
         this.certificates = certificates;
-        validatorCount = context.getValidatorCount();
+
         ports = context.ports();
         budget = new ServingBudget(
-                validatorCount, ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
+                context.getValidatorCount(), ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
         pusher = new UnitPusher(context, graph, budget);
     }
 
@@ -96,8 +101,11 @@ public final class FetchServer {
 
     private void serveRequest(int peer, FetchRequest request) {
         long startMillis = ports.clock().getMonotonicMillis();
-        long budgetBytes = Math.min(
-                BURST_BYTES - budget.getDebtBytes(peer), ports.network().getSendCapacityBytes(peer) / 2);
+        long burstBytes = graph.getNewestRound(peer) + CURRENT_PEER_ROUNDS >= graph.getQuorumRound()
+                ? CURRENT_PEER_BURST_BYTES
+                : BURST_BYTES;
+        long budgetBytes =
+                Math.min(burstBytes - budget.getDebtBytes(peer), ports.network().getSendCapacityBytes(peer) / 2);
         long costBytes = sendAncestors(peer, request, budgetBytes);
         // The first millisecond may be a mere tick of the clock. The limit keeps a process pause from blocking the
         // peer.
@@ -112,7 +120,8 @@ public final class FetchServer {
             ports.network().send(peer, new FetchReply(request.anchor(), List.of()));
             return 0;
         }
-        Collection<AdmittedUnit> ancestors = collectAncestors(anchor, request);
+        Collection<AdmittedUnit> ancestors =
+                collectAncestors(anchor, request, graph.getNewestRound(peer) - SERVED_ROUNDS_BELOW_PEER);
         Reply reply = new Reply(peer, budgetBytes);
         for (AdmittedUnit unit : ancestors) {
             UnitReference reference = unit.getReference();
@@ -133,7 +142,8 @@ public final class FetchServer {
     }
 
     /** The requested parents and their ancestors above the requester's newest rounds, in ascending order of round. */
-    private Collection<AdmittedUnit> collectAncestors(AdmittedUnit anchor, FetchRequest request) {
+    private Collection<AdmittedUnit> collectAncestors(
+            AdmittedUnit anchor, FetchRequest request, long lowestCertifiedRound) {
         NavigableMap<UnitReference, AdmittedUnit> ancestors = new TreeMap<>();
         // By round, the creators whose slot needs no further visit. Each is a parent of about n units.
         Map<Long, BitSet> visitedCreators = new HashMap<>();
@@ -141,7 +151,9 @@ public final class FetchServer {
         stack.removeIf(parent -> !request.missingCreators().get(parent.creator()));
         while (!stack.isEmpty()) {
             AdmittedUnit unit = graph.findUnit(stack.pop());
-            if (unit == null || ancestors.putIfAbsent(unit.getReference(), unit) != null) {
+            if (unit == null
+                    || (unit.isCertified() && unit.getReference().round() < lowestCertifiedRound)
+                    || ancestors.putIfAbsent(unit.getReference(), unit) != null) {
                 continue;
             }
             UnitHeader header = unit.getHeader();

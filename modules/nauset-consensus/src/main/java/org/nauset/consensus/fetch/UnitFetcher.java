@@ -89,7 +89,7 @@ public final class UnitFetcher {
             ParentResolver resolver,
             ForkFetchPolicy forkPolicy,
             DeliveryTracker deliveries) {
-        withholding = new WithholdingDetector(context.getValidatorCount());
+        withholding = new WithholdingDetector(context.getValidatorCount(), graph.getStartRound());
         this.forkPolicy = forkPolicy;
         this.graph = graph;
         this.pendingUnits = pendingUnits;

@@ -1,5 +1,6 @@
 package org.nauset.consensus.fetch;
 
+import java.util.Arrays;
 import org.nauset.consensus.dag.Slot;
 import org.nauset.protocol.unit.UnitHeader;
 
@@ -19,8 +20,10 @@ final class WithholdingDetector {
     /** By creator, how many more consecutive units it must deliver. */
     private final int[] remainingUnitCounts;
 
-    WithholdingDetector(int validatorCount) {
+    /** @param startRound the round of the epoch's implicit units */
+    WithholdingDetector(int validatorCount, long startRound) {
         deliveredRounds = new long[validatorCount];
+        Arrays.fill(deliveredRounds, startRound);
         remainingUnitCounts = new int[validatorCount];
     }
 

@@ -16,7 +16,7 @@ import org.nauset.protocol.unit.UnitReference;
 class WithholdingDetectorTest {
     private static final int CREATOR = 1;
 
-    private final WithholdingDetector detector = new WithholdingDetector(4);
+    private final WithholdingDetector detector = new WithholdingDetector(4, 0);
 
     @Test
     void gapRaisesSuspicionUntilEightConsecutiveUnits() {

@@ -2,14 +2,19 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
+import org.nauset.protocol.encoding.Bytes;
 
 /** A distant validator lacks many rounds of the units that f validators withhold, under the standard load of 17 MB/s. */
 class BacklogFetchTest {
@@ -66,6 +71,39 @@ class BacklogFetchTest {
         cluster.runFor(2000);
 
         assertThat(computeLagRounds(cluster)).isLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1000000, 1700000", "false, 3500000, 4400000"})
+    void onlyALaggingPeerReceivesTheWholeBurst(boolean isCurrent, long minBytes, long maxBytes) {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer requester = cluster.getByzantinePeer(3);
+        cluster.runByteLoad(1000, 6000, List.of(0, 1, 2));
+        long round = cluster.pauseRounds();
+        if (isCurrent) {
+            requester.network.broadcast(requester.signUnit(round, Bytes.EMPTY));
+        }
+        requester.setResponder((_, message) -> {
+            if (message instanceof UnitMessage reply) {
+                fetchedBytes += reply.unit().payload().getLength();
+            }
+        });
+        BitSet creators = new BitSet();
+        creators.set(0, 4);
+
+        requester.network.send(
+                0,
+                new FetchRequest(
+                        cluster.readBlocks(0, cluster.getReportedHeight())
+                                .getLast()
+                                .batch()
+                                .getLast()
+                                .reference(),
+                        creators,
+                        Collections.nCopies(4, new FetchRequest.Holding(0, 0))));
+        cluster.runFor(100);
+
+        assertThat(fetchedBytes).isBetween(minBytes, maxBytes);
     }
 
     private ScriptedCluster createCluster(List<Fault> lies) {

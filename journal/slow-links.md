@@ -17,7 +17,7 @@ payload bytes per submitted byte, and the highest latency in ms. A star marks a 
 | Both | 1.13, 3,453 | 1.01, 3,641 | 1.04, 3,861 |
 | Both, after [block time](block-time.md) began to hold envelopes | | | 4,507 |
 | Measured delay and a drain period | 3,366 | 3,824 | 3,967 |
-| And one more empty unit after a stall (kept) | 3,426 | 3,354 | 3,445 |
+| And one more empty unit after a stall (later replaced by a wait per envelope) | 3,426 | 3,354 | 3,445 |
 
 **Wrong guesses.** The repeated newest unit looked like the whole cause. It is at 4 validators. With more, the fetcher asks one further
 peer for the same queued unit every 200 ms. A measured delay was then expected to suffice, but the first large round has no sample yet.

@@ -15,6 +15,7 @@ import org.nauset.consensus.creation.AncestorEnvelopes;
 import org.nauset.consensus.creation.LoadEstimator;
 import org.nauset.consensus.creation.OwnEnvelopes;
 import org.nauset.consensus.creation.ParentSelector;
+import org.nauset.consensus.creation.UnitClock;
 import org.nauset.consensus.creation.UnitCreator;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
@@ -177,6 +178,7 @@ public final class ConsensusCore implements EpochCore {
                 signing,
                 ownEnvelopes,
                 () -> recordSource.apply(state.getChange()),
+                new UnitClock(context, graph, state.getHistory()),
                 load,
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);

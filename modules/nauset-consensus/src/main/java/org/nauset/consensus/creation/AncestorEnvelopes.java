@@ -89,6 +89,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
 
     private final Deque<Generation> generations = new ArrayDeque<>();
     private boolean hasEpochEnded;
+    private UnitTime time = new UnitTime(0, 0, Long.MIN_VALUE);
 
     /** @param isFaulty true for a creator that is proven faulty, whose copies are ignored */
     public AncestorEnvelopes(int validatorCount, UnitGraph graph, ClientRegistry registry, IntPredicate isFaulty) {
@@ -99,7 +100,8 @@ public final class AncestorEnvelopes implements UnitAncestry {
     }
 
     /** Call before the own unit of round takes its envelopes. */
-    void addParents(long round, List<UnitReference> strongParents, List<UnitReference> weakParents) {
+    void addParents(long round, List<UnitReference> strongParents, List<UnitReference> weakParents, UnitTime time) {
+        this.time = time;
         Generation generation = new Generation(
                 round,
                 generations.isEmpty()
@@ -113,6 +115,16 @@ public final class AncestorEnvelopes implements UnitAncestry {
         generations.add(generation);
         strongParents.forEach(parent -> addParent(parent, generation));
         weakParents.forEach(parent -> addParent(parent, generation));
+    }
+
+    @Override
+    public long getMaxAcceptedMillis() {
+        return time.maxAcceptedMillis();
+    }
+
+    @Override
+    public boolean needsClockFrame() {
+        return time.isClamped();
     }
 
     @Override

@@ -30,8 +30,12 @@ public final class OwnEnvelopes {
      * Otherwise, while own units arrive in bursts, newer envelopes could use the whole {@link BatchLimit} of every block.
      */
     List<Envelope> takeEnvelopes(
-            long round, List<UnitReference> strongParents, List<UnitReference> weakParents, boolean isHolding) {
-        ancestors.addParents(round, strongParents, weakParents);
+            long round,
+            List<UnitReference> strongParents,
+            List<UnitReference> weakParents,
+            UnitTime time,
+            boolean isHolding) {
+        ancestors.addParents(round, strongParents, weakParents, time);
         if (isHolding || (omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT)) {
             return List.of();
         }

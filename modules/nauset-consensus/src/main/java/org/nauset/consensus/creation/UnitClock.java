@@ -2,6 +2,9 @@ package org.nauset.consensus.creation;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
@@ -12,65 +15,95 @@ import org.nauset.protocol.unit.UnitReference;
  * Keeps block time near the correct clocks. A block's time never decreases, so one timestamp from a clock that has jumped
  * ahead would count for ever. Both rules are local, and neither delays a unit. See journal/block-time.md.
  */
-final class UnitClock {
-    /** How far a timestamp may lead the majority's clocks, and how far a block's time may trail its envelopes. */
-    private static final long TOLERANCE_MILLIS = 1000;
-    /** Two units refresh the time after a stall. The limit keeps wrong clocks from stopping envelopes. */
-    private static final int MAX_HOLDING_UNIT_COUNT = 4;
+public final class UnitClock {
+    /** How far a timestamp may lead the majority's clocks. */
+    private static final long MAX_LEAD_MILLIS = 1000;
+    /** How far a block's time may trail its envelopes: 1 s, less 50 ms for the difference between correct clocks. */
+    private static final long MAX_LAG_MILLIS = 950;
+    /**
+     * Every unit three rounds above an accepted head descends from it. So the units of the fourth round have seen later
+     * clocks than the head's, and they are the strong parents of the fifth.
+     */
+    private static final int REFRESH_ROUND_COUNT = 5;
 
     private final CoreContext context;
     private final UnitGraph graph;
+    private final OrderingHistory history;
     private final long genesisMillis;
-    /** By creator, the highest timestamp among the parents of own units. A block that orders an own unit has them all. */
+    /** By creator, the highest timestamp among the newest own unit and its ancestors. A block that orders it has them all. */
     private final long[] ancestorMillis;
+    /** By round, from the floor up, the monotonic creation times of the own units that are not ordered yet. */
+    private final NavigableMap<Long, Long> unorderedMillis = new TreeMap<>();
+    /** The monotonic creation times of ordered own units, by the round from which all strong parents have later timestamps. */
+    private final NavigableMap<Long, Long> orderedMillis = new TreeMap<>();
 
-    private int holdingUnitCount;
-    private boolean wasStale;
+    private long previousRound;
 
-    UnitClock(CoreContext context, UnitGraph graph) {
+    public UnitClock(CoreContext context, UnitGraph graph, OrderingHistory history) {
         this.context = context;
         this.graph = graph;
+        this.history = history;
         genesisMillis = context.cluster().getEpoch().startTimestampMillis();
         ancestorMillis = new long[context.getValidatorCount()];
-        Arrays.fill(ancestorMillis, genesisMillis);
+    }
+
+    /** Call once for each own unit. */
+    UnitTime assignTime(long round, List<UnitReference> parents) {
+        long nowMillis = context.getNowMillis();
+        long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
+        long timestampMillis = clampTimestamp(clockMillis);
+        addAncestors(parents, timestampMillis);
+        long ancestorAgeMillis = Math.max(0, clockMillis - OrderingHistory.selectMajorityMillis(ancestorMillis));
+        long ancestorsCreatedMillis = Math.max(nowMillis - ancestorAgeMillis, updateCausalBound(round));
+        unorderedMillis.put(round, nowMillis);
+        previousRound = round;
+        return new UnitTime(clockMillis, timestampMillis, ancestorsCreatedMillis + MAX_LAG_MILLIS);
     }
 
     /** Returns the timestamp of a unit that is created when the own clock shows clockMillis. */
-    long clampTimestamp(long clockMillis) {
+    private long clampTimestamp(long clockMillis) {
         long[] clocksMillis = new long[ancestorMillis.length];
         Arrays.setAll(
                 clocksMillis,
                 creator -> creator == context.getOwnIndex() ? clockMillis : getNewestClockMillis(creator));
-        // A liar's clock may be any long, so the tolerance is added after the minimum.
+        // A liar's clock may be any long, so the lead is added after the minimum.
         return Math.max(
                 0,
-                Math.min(clockMillis - TOLERANCE_MILLIS, OrderingHistory.selectMajorityMillis(clocksMillis))
-                        + TOLERANCE_MILLIS);
+                Math.min(clockMillis - MAX_LEAD_MILLIS, OrderingHistory.selectMajorityMillis(clocksMillis))
+                        + MAX_LEAD_MILLIS);
     }
 
-    void addParents(List<UnitReference> parents) {
+    private void addAncestors(List<UnitReference> parents, long ownTimestampMillis) {
+        int ownIndex = context.getOwnIndex();
+        if (parents.stream().noneMatch(parent -> parent.creator() == ownIndex && parent.round() == previousRound)) {
+            Arrays.fill(ancestorMillis, 0);
+        }
+        ancestorMillis[ownIndex] = Math.max(ancestorMillis[ownIndex], ownTimestampMillis);
         for (UnitReference reference : parents) {
             AdmittedUnit parent = graph.findUnit(reference);
-            if (parent != null) {
-                ancestorMillis[reference.creator()] = Math.max(
-                        ancestorMillis[reference.creator()], parent.getHeader().timestampMillis());
-            }
+            ancestorMillis[reference.creator()] = Math.max(
+                    ancestorMillis[reference.creator()],
+                    parent == null ? genesisMillis : parent.getHeader().timestampMillis());
         }
     }
 
-    /** Returns true if the next unit must leave its envelopes queued, because its block could be dated before them. */
-    boolean decideHolding(long clockMillis) {
-        boolean isStale = OrderingHistory.selectMajorityMillis(ancestorMillis) < clockMillis - TOLERANCE_MILLIS;
-        // One further empty unit lets the units before a stall be decided ahead of its backlog, which a slow link
-        // delays.
-        boolean needsHolding = isStale || wasStale;
-        wasStale = isStale;
-        if (!needsHolding || holdingUnitCount == MAX_HOLDING_UNIT_COUNT) {
-            holdingUnitCount = isStale ? holdingUnitCount : 0;
-            return false;
+    /**
+     * Returns a monotonic time that precedes the creation of every strong parent of round. It uses no wall clock and advances
+     * whenever an own unit is ordered, so wrong clocks cannot keep envelopes queued.
+     */
+    private long updateCausalBound(long round) {
+        long orderedRound = history.getNewestRound(context.getOwnIndex());
+        Long createdMillis = unorderedMillis.get(orderedRound);
+        if (createdMillis != null) {
+            orderedMillis.put(history.getHeight() + REFRESH_ROUND_COUNT, createdMillis);
         }
-        holdingUnitCount += context.ports().envelopes().isEmpty() ? 0 : 1;
-        return true;
+        unorderedMillis.headMap(Math.max(orderedRound + 1, graph.getFloor())).clear();
+        Map.Entry<Long, Long> newest = orderedMillis.floorEntry(round);
+        if (newest == null) {
+            return Long.MIN_VALUE;
+        }
+        orderedMillis.headMap(newest.getKey()).clear();
+        return newest.getValue();
     }
 
     private long getNewestClockMillis(int creator) {

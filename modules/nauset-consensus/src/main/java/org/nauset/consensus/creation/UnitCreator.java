@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
@@ -67,6 +68,7 @@ public final class UnitCreator {
             SigningState signing,
             OwnEnvelopes ownEnvelopes,
             Supplier<@Nullable ControlRecord> records,
+            UnitClock unitClock,
             LoadEstimator load,
             Listener listener) {
         this.context = context;
@@ -78,7 +80,7 @@ public final class UnitCreator {
         this.records = records;
         this.load = load;
         this.listener = listener;
-        unitClock = new UnitClock(context, graph);
+        this.unitClock = unitClock;
         createdMillis = context.getNowMillis() - context.settings().idleRoundIntervalMillis();
         broadcastMillis = createdMillis;
     }
@@ -150,28 +152,25 @@ public final class UnitCreator {
         List<Digest> strongParentDigests =
                 strongParents.stream().map(UnitReference::digest).toList();
         List<UnitReference> weakParents = parentSelector.takeWeakParents(round, strongParentCreators);
-        long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
-        long timestampMillis = unitClock.clampTimestamp(clockMillis);
-        unitClock.addParents(strongParents);
-        unitClock.addParents(weakParents);
+        UnitTime time = unitClock.assignTime(
+                round,
+                Stream.concat(strongParents.stream(), weakParents.stream()).toList());
         // A record takes a unit by itself, so that it always fits.
         ControlRecord record = records.get();
-        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(
-                round, strongParents, weakParents, unitClock.decideHolding(clockMillis) || record != null);
+        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, record != null);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
         }
-        Bytes payload =
-                timestampMillis < clockMillis ? content.encodePayloadWithClock(clockMillis) : content.encodePayload();
+        Bytes payload = time.isClamped() ? content.encodePayloadWithClock(time.clockMillis()) : content.encodePayload();
         if (record != null) {
             payload = UnitPayload.encodeRecord(
-                    record, clockMillis, context.cluster().getParameters());
+                    record, time.clockMillis(), context.cluster().getParameters());
         }
         UnitHeader header = new UnitHeader(
                 context.getOwnIndex(),
                 round,
-                timestampMillis,
+                time.timestampMillis(),
                 strongParentCreators,
                 UnitHeader.computeControlHash(strongParentDigests),
                 weakParents,

@@ -12,6 +12,12 @@ public interface UnitAncestry {
         boolean isPending();
     }
 
+    /** The unit's block could be dated over 1 s before an envelope that was accepted after this monotonic time. */
+    long getMaxAcceptedMillis();
+
+    /** Whether the ancestors' clocks limit the unit's timestamp, so that its payload needs space for the own clock. */
+    boolean needsClockFrame();
+
     /** Whether a block has used all of the envelope's sequence numbers. */
     boolean isFinal(Envelope envelope);
 

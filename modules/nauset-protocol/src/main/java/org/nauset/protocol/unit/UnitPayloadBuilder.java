@@ -24,11 +24,17 @@ public final class UnitPayloadBuilder {
     private final List<Run> runs = new ArrayList<>();
     private final Map<Digest, Integer> latestRunIndexes = new HashMap<>();
     private final List<Integer> runIndexes = new ArrayList<>();
+    private boolean isClockSpaceReserved;
     private int unitBytes;
     private int instructionCount;
 
     public UnitPayloadBuilder(ProtocolParameters parameters) {
         this.parameters = parameters;
+    }
+
+    /** Keeps space for a clock frame. The first envelope may use it, because a unit may hold only one. */
+    public void reserveClockSpace() {
+        isClockSpaceReserved = true;
     }
 
     /** Returns false, with no change, if envelope does not fit. */
@@ -40,7 +46,12 @@ public final class UnitPayloadBuilder {
                 ? latestIndex
                 : runs.size();
         int addedBytes = runIndex < runs.size() ? contentBytes : UnitPayload.getFramedBytes(envelope);
-        if (runIndex >= parameters.maxUnitEnvelopes()
+        boolean displacesClock = isClockSpaceReserved
+                && !runs.isEmpty()
+                && !UnitPayload.hasSpaceForClock(
+                        Math.max(runs.size(), runIndex + 1), unitBytes + addedBytes, parameters);
+        if (displacesClock
+                || runIndex >= parameters.maxUnitEnvelopes()
                 || unitBytes + addedBytes > parameters.maxUnitBytes()
                 || instructionCount + payloadCount > parameters.maxUnitInstructions()) {
             return false;

@@ -301,8 +301,18 @@ public final class SubmissionQueue implements EnvelopeQueue {
         List<Submission> submissions = new ArrayList<>();
         List<Envelope> envelopes = new ArrayList<>();
         UnitPayloadBuilder unit = new UnitPayloadBuilder(parameters);
+        if (ancestry.needsClockFrame()) {
+            unit.reserveClockSpace();
+        }
+        // Newer submissions of other members may precede older ones in the queue, and must not block them.
+        List<Submission> deferred = new ArrayList<>();
         Submission next;
         while ((next = queued.peekSubmission()) != null && outstandingCost - queued.getCost() < MAX_IN_FLIGHT_COST) {
+            if (next.acceptedMillis > ancestry.getMaxAcceptedMillis()) {
+                queued.removeSubmission();
+                deferred.add(next);
+                continue;
+            }
             if (!held.tryHold(next, ancestry)) {
                 boolean isWithinBudget = unit.getEnvelopeCount() < unitBudget.getSignatureCount()
                         || next.envelope.isContinuationOf(envelopes.getLast());
@@ -317,6 +327,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
             gatewayShares.recordTaken(next);
         }
         backlogs.recordUnit(queued::hasAvailableSubmission, nowMillis);
+        deferred.forEach(queued::addSubmission);
         if (!envelopes.isEmpty()) {
             inFlight.put(envelopes, submissions);
         }

@@ -10,6 +10,17 @@ import org.nauset.protocol.envelope.Envelope;
 public final class FakeAncestry implements UnitAncestry {
     final Set<Envelope> finalEnvelopes = new HashSet<>();
     final Map<Envelope, Copy> copies = new HashMap<>();
+    long maxAcceptedMillis = Long.MAX_VALUE;
+
+    @Override
+    public long getMaxAcceptedMillis() {
+        return maxAcceptedMillis;
+    }
+
+    @Override
+    public boolean needsClockFrame() {
+        return false;
+    }
 
     @Override
     public boolean isFinal(Envelope envelope) {

@@ -193,6 +193,19 @@ final class SubmissionQueueTest {
     }
 
     @Test
+    void envelopeThatIsTooRecentForTheBlockTimeWaitsAndBlocksNoOlderOne() {
+        submitEnvelopes(0, 3);
+        ancestry.maxAcceptedMillis = clock.getMonotonicMillis();
+        clock.advanceTime(1);
+        Envelope recent = envelopes.createEnvelope(1, 0, 1, 10);
+        submitEnvelope(recent);
+
+        assertThat(queue.takeEnvelopes(ancestry)).hasSize(3).doesNotContain(recent);
+        ancestry.maxAcceptedMillis++;
+        assertThat(queue.takeEnvelopes(ancestry)).containsExactly(recent);
+    }
+
+    @Test
     void includesEnvelopeAfterItsCopyFailsDespiteAFurtherCopy() {
         Envelope envelope = envelopes.createEnvelope(0, 0, 1, 10);
         submitEnvelope(envelope);

@@ -1,15 +1,19 @@
 package org.nauset.lab.simulation.check;
 
-import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.Unit;
@@ -20,27 +24,31 @@ import org.nauset.protocol.unit.UnitReference;
 /** Checks both bounds on block time in docs/protocol.md in one epoch, each as long as its assumption has held. */
 public final class BlockTimeChecker {
     private static final long TOLERANCE_MILLIS = 1000;
-    private static final int MAX_HOLDING_UNIT_COUNT = 4;
+    /** Wrong clocks or liars end no envelope's wait in fewer rounds. */
+    private static final int MIN_WAITING_ROUNDS = 5;
     /** A unit that is ordered closer to the floor than this may have lost ancestors to it. */
     private static final int MIN_ANCESTOR_ROUNDS = 6;
 
+    /** @param isAccurate the timestamp is the true time of the unit's creation */
+    private record SentUnit(long sentMillis, boolean isAccurate) {}
+
     private final SimulationContext context;
+    private final LedgerChecker ledger;
     private final Genesis genesis;
     private final Committee committee;
     private final int majority;
-    private final NavigableMap<Long, long[]> timestampsByRound = new TreeMap<>();
+    /** By creator and round. Empty for a liar. */
+    private final List<NavigableMap<Long, SentUnit>> sentUnits;
+
     private final NavigableMap<UnitReference, Long> earliestBlockMillis = new TreeMap<>();
     private final long[] newestRounds;
     /** By creator, the highest round that it signed while its clock was ahead. */
     private final long[] aheadRounds;
-    /** By creator, its units since the last two in a row whose strong parents had a recent majority. */
-    private final int[] staleUnitCounts;
-
-    private final BitSet freshCreators = new BitSet();
 
     private boolean hasLostCorrectMajority;
 
-    public BlockTimeChecker(SimulationContext context, Genesis genesis, Epoch epoch) {
+    public BlockTimeChecker(SimulationContext context, Genesis genesis, Epoch epoch, LedgerChecker ledger) {
+        this.ledger = ledger;
         this.context = context;
         this.genesis = genesis;
         committee = epoch.committee();
@@ -49,44 +57,51 @@ public final class BlockTimeChecker {
         majority = validatorCount / 2 + 1;
         newestRounds = new long[validatorCount];
         aheadRounds = new long[validatorCount];
-        staleUnitCounts = new int[validatorCount];
+        sentUnits = Stream.<NavigableMap<Long, SentUnit>>generate(TreeMap::new)
+                .limit(validatorCount)
+                .toList();
     }
 
-    /** Call whenever an honest validator sends an own unit. */
-    public void recordUnit(Unit unit) {
+    /**
+     * Call whenever an honest validator sends an own unit.
+     *
+     * @param skewEndMicros the simulated time since which its clock has been correct; -1 if it always was
+     */
+    public void recordUnit(Unit unit, long skewEndMicros) {
         UnitHeader header = unit.getHeader();
         int creator = header.creator();
         if (header.round() <= newestRounds[creator]) {
             return;
         }
         newestRounds[creator] = header.round();
-        getTimestamps(header.round())[creator] = header.timestampMillis();
         long clockMillis = UnitPayload.readClockMillis(unit);
         if (clockMillis > getTrueMillis()) {
             aheadRounds[creator] = header.round();
         }
-        // The timestamp of a liar's unit is 0 here.
-        long[] parentMillis = getTimestamps(header.round() - 1);
         hasLostCorrectMajority |= header.timestampMillis() > getTrueMillis() + TOLERANCE_MILLIS
-                && !hasMajority(header, parent -> parentMillis[parent] > 0 && aheadRounds[parent] < header.round() - 1);
-        int envelopeCount = UnitPayload.parseEnvelopes(
-                        unit.payload(), committee.parameters(), committee.protocolVersion())
-                .size();
-        // A full unit may have omitted its clock frame.
-        boolean isClockKnown =
-                UnitPayload.hasSpaceForClock(envelopeCount, unit.payload().getLength(), committee.parameters());
-        boolean isFresh =
-                isClockKnown && hasMajority(header, parent -> parentMillis[parent] >= clockMillis - TOLERANCE_MILLIS);
-        staleUnitCounts[creator] = isFresh && freshCreators.get(creator) ? 0 : staleUnitCounts[creator] + 1;
-        freshCreators.set(creator, isFresh);
-        if (staleUnitCounts[creator] <= MAX_HOLDING_UNIT_COUNT && envelopeCount > 0) {
-            earliestBlockMillis.put(unit.getReference(), clockMillis - TOLERANCE_MILLIS);
+                && !hasMajority(header, (parent, _) -> aheadRounds[parent] < header.round() - 1);
+        List<Envelope> envelopes =
+                UnitPayload.parseEnvelopes(unit.payload(), committee.parameters(), committee.protocolVersion());
+        Map.Entry<Long, SentUnit> previous = sentUnits.get(creator).lastEntry();
+        boolean isClockCorrect = skewEndMicros < 0
+                || (previous != null
+                        && convertToMillis(skewEndMicros) < previous.getValue().sentMillis());
+        // One envelope may leave no space for the clock frame.
+        boolean isClockKnown = envelopes.size() != 1
+                || UnitPayload.hasSpaceForClock(1, unit.payload().getLength(), committee.parameters());
+        boolean isAccurate = isClockCorrect && isClockKnown && header.timestampMillis() == clockMillis;
+        sentUnits.get(creator).put(header.round(), new SentUnit(getTrueMillis(), isAccurate));
+        if (isClockCorrect && !envelopes.isEmpty()) {
+            recordEnvelopes(unit, envelopes);
         }
     }
 
     public void checkBlock(CertifiedBlock block) {
         long floor = block.getHeight() - committee.parameters().gcDepth();
-        timestampsByRound.headMap(floor).clear();
+        // The newest unit below the floor may have ended a wait.
+        sentUnits.forEach(
+                units -> units.headMap(Objects.requireNonNullElse(units.floorKey(floor - MIN_WAITING_ROUNDS), 0L))
+                        .clear());
         earliestBlockMillis
                 .headMap(new UnitReference(0, floor + MIN_ANCESTOR_ROUNDS, Digest.ZERO))
                 .clear();
@@ -104,15 +119,37 @@ public final class BlockTimeChecker {
         }
     }
 
-    private boolean hasMajority(UnitHeader header, IntPredicate parentFilter) {
-        return header.strongParentCreators().stream().filter(parentFilter).count() >= majority;
+    private void recordEnvelopes(Unit unit, List<Envelope> envelopes) {
+        UnitHeader header = unit.getHeader();
+        long minMillis = convertToMillis(envelopes.stream()
+                        .mapToLong(ledger::getSigningMicros)
+                        .max()
+                        .orElseThrow())
+                - TOLERANCE_MILLIS;
+        Map.Entry<Long, SentUnit> earlier =
+                sentUnits.get(header.creator()).floorEntry(header.round() - MIN_WAITING_ROUNDS);
+        boolean hasWaited = earlier != null && earlier.getValue().sentMillis() >= minMillis;
+        if (!hasWaited || hasMajority(header, (_, parent) -> parent.isAccurate())) {
+            earliestBlockMillis.put(unit.getReference(), minMillis);
+        }
     }
 
-    private long[] getTimestamps(long round) {
-        return timestampsByRound.computeIfAbsent(round, _ -> new long[newestRounds.length]);
+    /** Counts the strong parents from honest creators. */
+    private boolean hasMajority(UnitHeader header, BiPredicate<Integer, SentUnit> parentFilter) {
+        return header.strongParentCreators().stream()
+                        .filter(creator -> {
+                            SentUnit parent = sentUnits.get(creator).get(header.round() - 1);
+                            return parent != null && parentFilter.test(creator, parent);
+                        })
+                        .count()
+                >= majority;
     }
 
     private long getTrueMillis() {
-        return genesis.timestampMillis() + context.getNowMicros() / EventScheduler.MICROS_PER_MILLI;
+        return convertToMillis(context.getNowMicros());
+    }
+
+    private long convertToMillis(long simulatedMicros) {
+        return genesis.timestampMillis() + simulatedMicros / EventScheduler.MICROS_PER_MILLI;
     }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.simulation.engine.InvariantViolation;
+import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.Receipt;
@@ -18,10 +19,14 @@ public final class ClientModel {
     /** What a signature covers about one entry. */
     private record SignedEntry(EntryKind kind, Bytes payload) {}
 
+    private final SimulationContext context;
     private final int memberIndex;
     private final ChangeChecker changes;
     /** By open sequence number. A value is true if every envelope that contains the entry is flagged ordered. */
     private final Map<Long, Map<SignedEntry, Boolean>> signedEntries = new HashMap<>();
+
+    /** By open sequence number, when it was first signed. */
+    private final Map<Long, Long> signingMicros = new HashMap<>();
 
     private final BitSet finalSequences = new BitSet();
     private int lowestOpenSequence;
@@ -30,7 +35,8 @@ public final class ClientModel {
     private boolean isRevoked;
     private @Nullable Consumer<Receipt> receiptListener;
 
-    ClientModel(int memberIndex, ChangeChecker changes, boolean isEnrolled) {
+    ClientModel(SimulationContext context, int memberIndex, ChangeChecker changes, boolean isEnrolled) {
+        this.context = context;
         this.memberIndex = memberIndex;
         this.changes = changes;
         this.isEnrolled = isEnrolled;
@@ -51,10 +57,17 @@ public final class ClientModel {
         }
         long sequence = envelope.getFirstSequence();
         for (Bytes payload : envelope.getPayloads()) {
+            long key = computeKey(envelope.getKind(), sequence++);
+            signingMicros.putIfAbsent(key, context.getNowMicros());
             signedEntries
-                    .computeIfAbsent(computeKey(envelope.getKind(), sequence++), unusedKey -> new HashMap<>())
+                    .computeIfAbsent(key, unusedKey -> new HashMap<>())
                     .merge(new SignedEntry(envelope.getKind(), payload), envelope.isOrdered(), Boolean::logicalAnd);
         }
+    }
+
+    /** A time before which envelope did not exist; 0 if its last entry is final. */
+    long getSigningMicros(Envelope envelope) {
+        return signingMicros.getOrDefault(computeKey(envelope.getKind(), envelope.getEndSequence() - 1), 0L);
     }
 
     /** True if sending envelope again can have no effect. */
@@ -81,7 +94,9 @@ public final class ClientModel {
     }
 
     void applyEntry(CertifiedBlock block, Entry entry) {
-        Map<SignedEntry, Boolean> variants = signedEntries.remove(computeKey(entry.kind(), entry.sequence()));
+        long key = computeKey(entry.kind(), entry.sequence());
+        signingMicros.remove(key);
+        Map<SignedEntry, Boolean> variants = signedEntries.remove(key);
         Boolean isOrdered = variants == null ? null : variants.get(new SignedEntry(entry.kind(), entry.payload()));
         checkEntry(entry, entry.sequence() <= Integer.MAX_VALUE, "no_forgery");
         checkEntry(entry, !isRevoked, "permanent_revocation");

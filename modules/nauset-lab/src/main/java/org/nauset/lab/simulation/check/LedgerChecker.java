@@ -127,10 +127,16 @@ public final class LedgerChecker {
         return lastHeader == null ? 0 : lastHeader.height();
     }
 
+    long getSigningMicros(Envelope envelope) {
+        ClientModel client = clients.get(envelope.getClientId());
+        return client == null ? 0 : client.getSigningMicros(envelope);
+    }
+
     private ClientModel addClient(ClientIdentity identity, boolean isEnrolled) {
 
         return clients.computeIfAbsent(
-                identity.computeId(), unusedId -> new ClientModel(identity.memberIndex(), changes, isEnrolled));
+                identity.computeId(),
+                unusedId -> new ClientModel(context, identity.memberIndex(), changes, isEnrolled));
     }
 
     private void applyBlock(CertifiedBlock block) {

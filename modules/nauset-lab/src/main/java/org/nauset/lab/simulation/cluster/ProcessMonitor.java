@@ -231,7 +231,7 @@ final class ProcessMonitor {
             case UnitMessage unitMessage -> {
                 checkSentHeader(unitMessage.unit().signedHeader());
                 if (unitMessage.unit().getHeader().creator() == committeeIndex) {
-                    checkers.blockTime().recordUnit(unitMessage.unit());
+                    checkers.blockTime().recordUnit(unitMessage.unit(), validator.getSkewEndMicros());
                 }
             }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());

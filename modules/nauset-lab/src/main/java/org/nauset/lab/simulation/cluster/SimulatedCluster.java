@@ -121,7 +121,7 @@ public final class SimulatedCluster {
             return new EpochCheckers(
                     committee,
                     new SigningChecker(committee.getValidatorCount()),
-                    new BlockTimeChecker(context, keys.getGenesis(), epoch));
+                    new BlockTimeChecker(context, keys.getGenesis(), epoch, ledger));
         });
     }
 

@@ -29,6 +29,7 @@ public final class SimulatedValidator {
     long highestSentRound;
 
     long wallOffsetMillis;
+    private long skewEndMicros = -1;
     final SigningKey configuredKey;
 
     private final SimulatedCluster cluster;
@@ -105,7 +106,13 @@ public final class SimulatedValidator {
     }
 
     public void setWallOffsetMillis(long wallOffsetMillis) {
+        skewEndMicros = getSkewEndMicros();
         this.wallOffsetMillis = wallOffsetMillis;
+    }
+
+    /** The last time at which the wall clock was wrong, or -1. */
+    long getSkewEndMicros() {
+        return wallOffsetMillis == 0 ? skewEndMicros : context.getNowMicros();
     }
 
     /** trigger runs once, in the step in which the validator sends its next new unit. */

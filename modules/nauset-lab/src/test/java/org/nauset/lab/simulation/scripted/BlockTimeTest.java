@@ -2,16 +2,26 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.unit.UnitPayload;
 
 /** Wrong clocks and stalls. */
 class BlockTimeTest {
     private static final long YEAR_MILLIS = 365L * 86_400_000;
 
-    private final ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+    private static final String LARGE_PAYLOAD = "x".repeat(30_000);
+
+    /** The true times, by sequence number. */
+    private final List<Long> submissionMillis = new ArrayList<>();
+
+    private ScriptedCluster cluster = new ScriptedCluster(_ -> {});
 
     @Test
     void clocksThatJumpAheadInTurnLeaveBlockTimeCorrect() {
@@ -35,6 +45,45 @@ class BlockTimeTest {
         cluster.resumeRounds();
 
         assertThat(waitForReceiptMillis()).isBetween(submittedMillis, getTrueMillis());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void repeatedStallsMisdateNoInstruction(int roundsBetweenStalls) {
+        long round = cluster.pauseRounds();
+        for (int stallIndex = 1; stallIndex <= 10; stallIndex++) {
+            cluster.runFor(4000);
+            submitToEveryValidator();
+            cluster.limitRounds(round + (long) stallIndex * roundsBetweenStalls);
+        }
+        assertThat(cluster.getStatus(0).nextPosition())
+                .as("entries between the stalls")
+                .isPositive();
+        cluster.resumeRounds();
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    void timeAdvancesAtOnceAfterAStallAlthoughItsBacklogFillsEveryUnit() {
+        int envelopeBytes = UnitPayload.getFramedBytes(cluster.signInstructions(0, LARGE_PAYLOAD));
+        cluster = new ScriptedCluster(script -> {
+            script.maxPayloadBytes = LARGE_PAYLOAD.length();
+            script.maxUnitBytes = 3 * envelopeBytes;
+        });
+        cluster.pauseRounds();
+        for (int sequence = 0; sequence < 4 * 3 * 8; sequence++) {
+            cluster.submitEnvelope(sequence % 4, cluster.signInstructions(sequence, LARGE_PAYLOAD));
+        }
+        cluster.runFor(30_000);
+        long resumedMillis = getTrueMillis();
+        long height = cluster.getStatus(0).lastSignedRound() + 3;
+
+        cluster.resumeRounds();
+
+        cluster.waitForHeight(height);
+        assertThat(cluster.readBlocks(0, height).getLast().getHeader().timestampMillis())
+                .isGreaterThanOrEqualTo(resumedMillis);
     }
 
     @Test
@@ -79,14 +128,28 @@ class BlockTimeTest {
 
     /** Returns the true time. */
     private long submitInstruction() {
-        cluster.submitEnvelope(0, cluster.signInstructions(0, "pay"));
+        submitToValidator(0);
         return getTrueMillis();
+    }
+
+    private void submitToValidator(int index) {
+        cluster.submitEnvelope(index, cluster.signInstructions(submissionMillis.size(), "pay"));
+        submissionMillis.add(getTrueMillis());
+    }
+
+    private void assertAllReceiptsAreTimely() {
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(12);
+        assertThat(ScriptedCluster.listEntries(blocks)).hasSameSizeAs(submissionMillis);
+        for (CertifiedBlock block : blocks) {
+            block.entries()
+                    .forEach(entry -> assertThat(block.getHeader().timestampMillis())
+                            .isGreaterThanOrEqualTo(submissionMillis.get((int) entry.sequence()) - 1000));
+        }
     }
 
     /** Only the head's envelopes are in the first block after a stall, and any validator may create the head. */
     private long submitToEveryValidator() {
-        cluster.listRunningIndexes()
-                .forEach(index -> cluster.submitEnvelope(index, cluster.signInstructions(index, "pay")));
+        cluster.listRunningIndexes().forEach(this::submitToValidator);
         return getTrueMillis();
     }
 

@@ -133,13 +133,13 @@ final class TimedFaults {
     }
 
     private List<SimulatedValidator> selectValidators(SimulatedCluster cluster, Network network, int count) {
-        return selectsBestConnected
-                ? cluster.getValidators().stream()
+        List<SimulatedValidator> members = cluster.getValidators().subList(0, cluster.getGenesis().getValidatorCount());
+return selectsBestConnected ? members.stream()
                         .sorted(Comparator.comparingDouble(
                                 validator -> sumRoundTripsMillis(network, validator.getIndex())))
                         .limit(count)
                         .toList()
-                : cluster.getContext().random().drawSample(cluster.getValidators(), count);
+                : cluster.getContext().random().drawSample(members, count);
     }
 
     private void schedulePause(SimulationContext context, SimulatedValidator validator) {

@@ -59,6 +59,9 @@ final class TimedRun {
     @ArgGroup(exclusive = false, heading = "Faults in timed mode:%n")
     private TimedFaults faults = new TimedFaults();
 
+@ArgGroup(exclusive = false, heading = "A change of committee in timed mode:%n")
+private TimedChange change = new TimedChange();
+
     @Option(names = "--payload-bytes", description = "The size of each of the 500 instructions per second.")
     private int payloadBytes;
 
@@ -108,24 +111,22 @@ final class TimedRun {
         Network network = readNetwork(validatorCount);
         SimulatedCluster cluster = new SimulatedCluster(
                 context,
-                keys,
-                DelayModel.createWanModel(network, context.random()),
+                keys, change.getAddedCount(), DelayModel.createWanModel(network, context.random()),
                 PeerMessage.MAX_FRAME_BYTES,
                 index -> new ValidatorOptions(
                         createSettings(index),
                         StoreSettings.createDefaults(keys.getGenesis(), index),
-                        createTiming(meter, index, validatorCount),
+                        createTiming(meter, index, validatorCount + change.getAddedCount()),
                         ParentOverride.NONE));
         MalformedException.checkRange(
                 "--payload-bytes",
                 payloadBytes,
                 0,
                 keys.getGenesis().parameters().maxPayloadBytes());
-        for (int index = 0; index < validatorCount; index++) {
-            cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
+        for (int index = 0; index < cluster.getValidators().size(); index++) { cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
             cluster.getNetwork().setReceiveRate(index, linkBytesPerSecond);
         }
-        List<SimulatedValidator> submitters = new ArrayList<>(cluster.getValidators());
+        List<SimulatedValidator> submitters = new ArrayList<>(change.scheduleChange(cluster));
         submitters.removeAll(faults.scheduleFaults(cluster, network));
         submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
         cluster.startValidators();
@@ -140,12 +141,14 @@ final class TimedRun {
         long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
         long submittedCount = 0;
         long warmupCoinCount = 0;
+long firstEpochEndMicros = 0;
         ClusterTotals settledTotals = null;
 
         // The load continues until the last measured instruction is final, so that rounds keep their pace.
         while (context.getNowMicros() < endMicros
                 || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
             context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
+if (cluster.getLedger().getChanges().getCommittee().epoch() == 0) { firstEpochEndMicros = context.getNowMicros(); }
             if (timelineMillis > 0
                     && context.getNowMicros() % (timelineMillis * EventScheduler.MICROS_PER_MILLI) == 0) {
                 printTimelineRow(context, submitters, meter.takeCounts(), output);
@@ -215,6 +218,7 @@ final class TimedRun {
         Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         summary.put("measured_coin_decisions", measuredCoinCount);
+if (firstEpochEndMicros < context.getNowMicros()) { summary.put("boundary_ms", firstEpochEndMicros / EventScheduler.MICROS_PER_MILLI); }
         output.println(JsonDocuments.formatDocument(summary, false));
         output.flush();
     }

@@ -61,6 +61,7 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.ordering.Beacon;
 import org.nauset.consensus.ordering.Orderer;
+import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
@@ -327,6 +328,11 @@ public final class ConsensusCore implements EpochCore {
     @Override
     public BlockChain getChain() {
         return chain;
+    }
+
+    @Override
+    public BackfillStatus getBackfillStatus() {
+        return synchronizer.getBackfillStatus();
     }
 
     @Override

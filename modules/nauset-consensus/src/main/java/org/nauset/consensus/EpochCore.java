@@ -3,6 +3,7 @@ package org.nauset.consensus;
 import java.util.List;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.unit.ForkProof;
@@ -28,6 +29,8 @@ public interface EpochCore {
     BlockChain getChain();
 
     SigningState getSigningState();
+
+    BackfillStatus getBackfillStatus();
 
     List<ForkProof> listForkProofs();
 

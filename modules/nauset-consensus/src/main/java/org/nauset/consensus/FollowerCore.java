@@ -17,15 +17,16 @@ import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
-import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.sync.HeldUnits;
 import org.nauset.consensus.sync.HistoryReports;
+import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.Synchronizer;
 import org.nauset.consensus.verification.EnvelopeVerification;
@@ -36,6 +37,8 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** The core of a validator that does not vote in its epoch. It downloads blocks from the committee, and signs nothing. */
 public final class FollowerCore implements EpochCore {
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+
     private final CoreContext context;
     private final ReplicatedState state;
     private final UnitGraph graph;
@@ -44,8 +47,13 @@ public final class FollowerCore implements EpochCore {
     private final PeerHeights peerHeights;
     private final HistoryReports historyReports;
     private final Synchronizer synchronizer;
+    private final MaintenanceCheck maintenance;
+    private final boolean isRetired;
 
-    public FollowerCore(ClusterContext cluster, CoreSettings settings, CorePorts ports, Ledger ledger) {
+    /** @param isRetired true for a removed validator, to which peers serve no further block */
+    public FollowerCore(
+            ClusterContext cluster, CoreSettings settings, CorePorts ports, Ledger ledger, boolean isRetired) {
+        this.isRetired = isRetired;
         context = new CoreContext(cluster, settings, null, ports, new PeerOutbox(ports.network(), ports.clock()));
         Committee committee = cluster.getCommittee();
         state = new ReplicatedState(cluster.getEpoch(), ledger);
@@ -57,6 +65,7 @@ public final class FollowerCore implements EpochCore {
         signing = new SigningState(ports.store());
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
+        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports);
         synchronizer = new Synchronizer(
                 context,
                 chain,
@@ -92,6 +101,10 @@ public final class FollowerCore implements EpochCore {
         ValidatorStore store = context.ports().store();
         store.setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
         store.runMaintenance(context.getNowMillis());
+        maintenance.refreshStatusIfDue(/* isMuted= */ false);
+        if (isRetired) {
+            return context.getNowMillis() + MAINTENANCE_INTERVAL_MILLIS;
+        }
         long deadlineMillis = synchronizer.runStep();
         context.outbox().flushIfDue();
         return Math.min(deadlineMillis, context.outbox().getDeadlineMillis());
@@ -103,6 +116,11 @@ public final class FollowerCore implements EpochCore {
     @Override
     public BlockChain getChain() {
         return chain;
+    }
+
+    @Override
+    public BackfillStatus getBackfillStatus() {
+        return synchronizer.getBackfillStatus();
     }
 
     @Override
@@ -127,11 +145,7 @@ public final class FollowerCore implements EpochCore {
                 chain.getNextPosition(),
                 peerHeights.getClusterHeight(),
                 synchronizer.getBackfillStatus(),
-                new MaintenanceStatus(
-                        false,
-                        true,
-                        null,
-                        "this validator does not vote, so it cannot tell which blocks its peers store"),
+                maintenance.getStatus(),
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 zeros,
                 List.of(),

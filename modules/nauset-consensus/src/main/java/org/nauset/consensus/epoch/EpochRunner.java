@@ -9,6 +9,7 @@ import org.nauset.consensus.block.EpochEnd;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.SignatureSchemes;
+import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.BlockRequest;
@@ -278,9 +279,16 @@ public final class EpochRunner {
         Epoch epoch = cluster.getEpoch();
         EpochSecrets secrets = context.secrets();
         secrets.recordEnteredEpoch(epoch.getNumber());
-        boolean isStale = secrets.getEnteredEpoch() > epoch.getNumber();
-        return new EpochSession.PreparedEpoch(
-                cluster, isStale ? null : secrets.findKeys(epoch, context.ownMemberIndex()));
+        if (secrets.getEnteredEpoch() > epoch.getNumber()) {
+            return new EpochSession.PreparedEpoch(cluster, null);
+        }
+        ValidatorKeys keys = secrets.findKeys(epoch, context.ownMemberIndex());
+        if (keys == null && epoch.committee().findRecipient(context.ownMemberIndex()) != null) {
+            LOGGER.warn(
+                    "this validator lacks its key or its shares of epoch={}; it only follows blocks until they are restored or a change renews them",
+                    epoch.getNumber());
+        }
+        return new EpochSession.PreparedEpoch(cluster, keys);
     }
 
     private void replaceSession(EpochSession.PreparedEpoch prepared) {

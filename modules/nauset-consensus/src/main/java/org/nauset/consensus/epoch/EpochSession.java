@@ -16,7 +16,6 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
-import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.resharing.ChangeDriver;
@@ -42,6 +41,7 @@ final class EpochSession implements TaskRunner {
     private final RunnerContext context;
     private final Epoch epoch;
     private final CoreDecorator decorator;
+    private final OtherEpochSources otherSources;
     private @Nullable ChangeState syncedChange;
     private boolean isErasureRequested;
     private boolean isStopped;
@@ -61,18 +61,13 @@ final class EpochSession implements TaskRunner {
                 context.secrets(),
                 new ChangePorts(ports.clock(), this, ports.network()::send, this::findReadinessObstacle));
         CoreDecorator votingDecorator = ports.epochListener().handleEpochStart(cluster, committeeIndex);
-        CoreSettings settings = context.settings().apply(epoch.committee()).withEpoch(getNumber(), committeeIndex);
-        PeerNetwork network = new EpochNetwork(
-                ports.network(),
-                getNumber(),
-                epoch.committee().members().stream().mapToInt(Member::memberIndex),
-                context.ownMemberIndex(),
-                context.directory()::addForker);
-        CorePorts corePorts = ports.createCorePorts(this, network, context.envelopes());
+        CoreSettings settings = context.createSettings(epoch.committee());
+        CorePorts corePorts = context.createCorePorts(epoch.committee(), this);
+        otherSources = new OtherEpochSources(context, this, cluster);
         SigningState signing = new SigningState(ports.store());
         if (prepared.keys() == null || signing.getEpoch() > getNumber()) {
             decorator = CoreDecorator.NONE;
-            core = new FollowerCore(cluster, settings, corePorts, context.ledger());
+            core = new FollowerCore(cluster, settings, corePorts, context.ledger(), isRemovedFrom(epoch.committee()));
         } else {
             signing.enterEpoch(epoch, context.proofs().getChain());
             decorator = votingDecorator;
@@ -122,19 +117,20 @@ final class EpochSession implements TaskRunner {
                 && !isStopped
                 && findPeerIndex(memberIndex) >= 0
                 && !context.directory().isForker(memberIndex)
-                && context.directory().getLastReadableHeight(memberIndex) == Long.MAX_VALUE;
+                && !context.directory().isRemoved(memberIndex);
     }
 
     void handlePeerConnected(int memberIndex) {
         int peerIndex = findPeerIndex(memberIndex);
-        if (acceptsInput(peerIndex)) {
+        if (peerIndex >= 0 && !isStopped) {
             core.handlePeerConnected(peerIndex);
         }
     }
 
     void handleMessage(int memberIndex, VerifiedMessage message) {
+        otherSources.handleMessage(memberIndex, message.getMessage());
         int peerIndex = findPeerIndex(memberIndex);
-        if (acceptsInput(peerIndex)) {
+        if (peerIndex >= 0 && !isStopped) {
             decorator.observeMessage(peerIndex, message);
             core.handleMessage(peerIndex, message);
         }
@@ -143,6 +139,9 @@ final class EpochSession implements TaskRunner {
     /** Returns when to call it again. */
     long runStep() {
         long deadlineMillis = core.runStep();
+        if (!isRetired()) {
+            deadlineMillis = Math.min(deadlineMillis, otherSources.runStep());
+        }
         BlockChain chain = core.getChain();
         ChangeState change = chain.getCertifiedChange();
         if (!change.equals(syncedChange)) {
@@ -171,7 +170,7 @@ final class EpochSession implements TaskRunner {
 
     private EpochStatus.Role getRole() {
         StartRecord start = core.getChain().getCertifiedChange().start();
-        if (isRemovedFrom(context.proofs().getChain().getNewest().committee())) {
+        if (isRetired()) {
             return EpochStatus.Role.RETIRED;
         } else if (findPeerIndex(context.ownMemberIndex()) < 0) {
             return EpochStatus.Role.JOINING;
@@ -183,9 +182,8 @@ final class EpochSession implements TaskRunner {
                 : EpochStatus.Role.VOTING;
     }
 
-    /** A removed validator's core gets no input, so that it requests no block that its peers would refuse. */
-    private boolean acceptsInput(int peerIndex) {
-        return peerIndex >= 0 && !isStopped && (isVoting() || !isRemovedFrom(epoch.committee()));
+    private boolean isRetired() {
+        return isRemovedFrom(context.proofs().getChain().getNewest().committee());
     }
 
     private boolean isRemovedFrom(Committee committee) {

@@ -8,6 +8,7 @@ import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.sync.SyncServer;
 import org.nauset.protocol.encoding.ByteReader;
@@ -18,6 +19,9 @@ import org.nauset.protocol.encoding.ByteReader;
  */
 final class FollowerService {
     private static final long STATUS_INTERVAL_MILLIS = 500;
+
+    /** Under the standard load, 86 joining validators need 1.2 GB/s, or 28 MB/s from each of 43 sources. */
+    private static final long SERVED_BYTES_PER_MILLISECOND = 48 << 10;
 
     private final int ownIndex;
     private final PeerDirectory directory;
@@ -47,7 +51,7 @@ final class FollowerService {
 
     /** A removed member gets no snapshot, because the newest one shows the later activity of all gateways. */
     void handleSnapshotRequest(int memberIndex, SnapshotRequest request) {
-        if (directory.getLastReadableHeight(memberIndex) == Long.MAX_VALUE && !directory.isMuted(memberIndex)) {
+        if (!directory.isRemoved(memberIndex) && !directory.isMuted(memberIndex)) {
             getServer().handleSnapshotRequest(memberIndex, request);
         }
     }
@@ -85,6 +89,14 @@ final class FollowerService {
                 ByteReader.MAX_COUNTER,
                 knownForkers);
         ports.network().sendEncoded(memberIndex, status, new EpochFrame(session.getNumber(), status.encode()).encode());
+        // Backfill, and the decision to delete a retired validator's data, depend on these reports.
+        if (directory.isRemoved(ownIndex) != directory.isRemoved(memberIndex)) {
+            ports.network()
+                    .send(
+                            memberIndex,
+                            StoredHeights.createBounded(
+                                    ports.store().getArchive().getStoredHeights()));
+        }
     }
 
     private SyncServer getServer() {
@@ -92,8 +104,10 @@ final class FollowerService {
             servedMemberCount = directory.getMemberIndexes().getLast() + 1;
             PeerNetwork network = new EpochNetwork(
                     ports.network(), 0, IntStream.range(0, servedMemberCount), ownIndex, directory::addForker);
-            server =
-                    new SyncServer(servedMemberCount, ports.createCorePorts(ports.tasks(), network, ports.envelopes()));
+            server = new SyncServer(
+                    servedMemberCount,
+                    SERVED_BYTES_PER_MILLISECOND,
+                    ports.createCorePorts(ports.tasks(), network, ports.envelopes()));
         }
         return server;
     }

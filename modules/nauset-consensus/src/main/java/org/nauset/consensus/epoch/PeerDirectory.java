@@ -80,6 +80,11 @@ final class PeerDirectory {
         return lastHeights.getOrDefault(memberIndex, 0L);
     }
 
+    /** Also true for a member that no change has added or proposed. */
+    boolean isRemoved(int memberIndex) {
+        return getLastReadableHeight(memberIndex) < Long.MAX_VALUE;
+    }
+
     boolean isForker(int memberIndex) {
         return refusalFrames.containsKey(memberIndex);
     }

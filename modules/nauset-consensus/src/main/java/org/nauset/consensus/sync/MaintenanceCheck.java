@@ -60,7 +60,9 @@ public final class MaintenanceCheck {
         long nowMillis = context.getNowMillis();
         long clusterRound = Math.max(graph.getQuorumRound(), peerHeights.getClusterHeight());
         int ownIndex = context.getOwnIndex();
-        boolean hasResumed = status.hasStoppedSigning() && graph.getNewestRound(ownIndex) > newestRounds[ownIndex];
+        boolean hasResumed = context.isVoting()
+                && status.hasStoppedSigning()
+                && graph.getNewestRound(ownIndex) > newestRounds[ownIndex];
         if (nowMillis < nextRefreshMillis && !hasResumed) {
             return;
         }
@@ -80,10 +82,10 @@ public final class MaintenanceCheck {
             reportableHeight = sampledHeight;
             sampledHeight = graph.getCertifiedHeight();
         }
-        String restartObstacle = findRestartObstacle(clusterRound);
+        String restartObstacle = context.isVoting() ? findRestartObstacle(clusterRound) : null;
         status = new MaintenanceStatus(
                 isMuted,
-                nowMillis >= signingUntilMillis[ownIndex],
+                !context.isVoting() || nowMillis >= signingUntilMillis[ownIndex],
                 restartObstacle,
                 restartObstacle != null ? restartObstacle : findHistoryObstacle());
     }

@@ -48,9 +48,13 @@ public final class SyncServer {
     }
 
     public SyncServer(int validatorCount, CorePorts ports) {
+        this(validatorCount, computeBytesPerMillisecond(validatorCount), ports);
+    }
+
+    public SyncServer(int validatorCount, long bytesPerMillisecond, CorePorts ports) {
         this.ports = ports;
         archive = ports.store().getArchive();
-        long bytesPerMillisecond = computeBytesPerMillisecond(validatorCount);
+
         budget = new ServingBudget(validatorCount, ports.clock(), bytesPerMillisecond, bytesPerMillisecond);
         // One request may be served at the start of its timeout, and the next at the end of its own.
         snapshotLeases = new SnapshotLeases(
@@ -120,6 +124,9 @@ public final class SyncServer {
             // Charging each part for the whole block would delay the next part beyond the requester's timeout.
             replyBytes += Math.min(
                     BlockReply.estimatePartBytes(block.batch(), block.entries()), PeerMessage.SYNC_REPLY_BYTES);
+            replyBytes += part.records().stream()
+                    .mapToInt(record -> record.encode().getLength())
+                    .sum();
         }
         return new Reply(new BlockReply(request.requestId(), parts), replyBytes);
     }

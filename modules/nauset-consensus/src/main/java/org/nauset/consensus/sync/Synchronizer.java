@@ -317,7 +317,9 @@ public final class Synchronizer {
         }
         boolean isCatchingUp =
                 isFarBehind() || chain.getCertifiedHeight() < Math.min(targetHeight, peerHeights.getClusterHeight());
-        if (!isCatchingUp && !hasUnitsInFlight()) {
+        // Many validators may join at once, and their sources need their capacity for the newest blocks.
+        boolean isJoining = context.getOwnIndex() < 0;
+        if (!isCatchingUp && !hasUnitsInFlight() && !isJoining) {
             boolean isBusy = isLagging() || backlogBytes > MAX_BACKFILL_BACKLOG_BYTES;
             backfill.startDownloads(isBusy ? 1 : MAX_BACKFILL_DOWNLOADS);
         }

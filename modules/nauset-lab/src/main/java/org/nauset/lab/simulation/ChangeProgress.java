@@ -47,10 +47,10 @@ final class ChangeProgress {
     }
 
     static @Nullable InvariantViolation findUnmetCondition(SimulatedCluster cluster, long targetHeight) {
-        EpochChain epochs = cluster.getLedger().getChanges().getEpochs();
+        ChangeChecker changes = cluster.getLedger().getChanges();
         for (SimulatedValidator validator : cluster.listValidators(SimulatedValidator::isExpectedToProgress)) {
             String invariant =
-                    epochs.getProofs().isEmpty() ? null : findUnmetInvariant(validator, epochs, targetHeight);
+                    changes.getCommittee().epoch() == 0 ? null : findUnmetInvariant(validator, changes, targetHeight);
             if (invariant != null) {
                 return new InvariantViolation(invariant, "targetHeight=" + targetHeight + describeValidator(validator));
             }
@@ -61,20 +61,20 @@ final class ChangeProgress {
     }
 
     private static @Nullable String findUnmetInvariant(
-            SimulatedValidator validator, EpochChain epochs, long targetHeight) {
+            SimulatedValidator validator, ChangeChecker changes, long targetHeight) {
         SimulatedProcess process = validator.findProcess();
         CoreStatus status = process == null ? null : process.findStatus();
         if (process == null || status == null) {
             return "progress_active";
         }
-        Committee committee = epochs.getNewest().committee();
+        Committee committee = changes.getCommittee();
         EpochStatus epochStatus = process.getEpochStatus();
         Member member = committee.findMember(validator.getIndex());
         if (member == null) {
             // Peers refuse a validator that an earlier change has removed, so it may never learn of that.
-            boolean hasJustLeft =
-                    epochs.getEpoch(committee.epoch() - 1).committee().findMember(validator.getIndex()) != null;
-            return hasJustLeft && epochStatus.role() != EpochStatus.Role.RETIRED ? "progress_retirement" : null;
+            return changes.hasJustLeft(validator.getIndex()) && epochStatus.role() != EpochStatus.Role.RETIRED
+                    ? "progress_retirement"
+                    : null;
         }
         if (epochStatus.epoch().getNumber() == committee.epoch()
                 && !member.isAbsent()
@@ -84,7 +84,8 @@ final class ChangeProgress {
         if (status.certifiedHeight() < targetHeight) {
             return "progress_height";
         }
-        return validator.getSecretStore().listNames().stream().anyMatch(name -> isObsoleteSecret(name, epochs))
+        return validator.getSecretStore().listNames().stream()
+                        .anyMatch(name -> isObsoleteSecret(name, changes.getEpochs()))
                 ? "progress_erasure"
                 : null;
     }

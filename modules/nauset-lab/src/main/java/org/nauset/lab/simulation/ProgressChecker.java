@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.check.ArchiveChecker;
@@ -117,7 +118,14 @@ final class ProgressChecker {
         }
         List<ArchiveChecker.Holder> holders =
                 validators.stream().map(ProgressChecker::inspectValidator).toList();
-        ArchiveChecker checker = new ArchiveChecker(holders, targetHeight - NEW_BLOCK_COUNT);
+        Stream<ArchiveChecker.Holder> departedHolders = cluster
+                .listValidators(validator -> validator.isExpectedToProgress()
+                        && findStatus(validator) != null
+                        && cluster.getLedger().getChanges().hasJustLeft(validator.getIndex()))
+                .stream()
+                .map(ProgressChecker::inspectValidator);
+        ArchiveChecker checker = new ArchiveChecker(
+                Stream.concat(holders.stream(), departedHolders).toList(), targetHeight - NEW_BLOCK_COUNT);
         InvariantViolation unmet = holders.stream()
                 .map(checker::findLackingBlocks)
                 .filter(Objects::nonNull)

@@ -1,19 +1,22 @@
 package org.nauset.lab.simulation;
 
-import org.nauset.lab.simulation.engine.EventScheduler;
-import org.nauset.protocol.genesis.Genesis;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.nauset.protocol.encoding.MalformedException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
 import org.nauset.lab.simulation.cluster.SimulatedConsortium;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
+import org.nauset.lab.simulation.engine.EventScheduler;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Genesis;
+import picocli.CommandLine.Option;
+
 /** The change of committee of a {@link TimedRun}. Validators that have crashed by then are absent. */
 final class TimedChange {
-    @Option(names = "--change-at-seconds", description = "When members approve a change, from the start of the warm-up. Default: never.")
+    @Option(
+            names = "--change-at-seconds",
+            description = "When members approve a change, from the start of the warm-up. Default: never.")
     private @Nullable Double changeSeconds;
 
     @Option(names = "--added", description = "How many members it adds. They get no submissions.")
@@ -31,7 +34,11 @@ final class TimedChange {
         int validatorCount = cluster.getGenesis().getValidatorCount();
         MalformedException.checkRange("--removed", removedCount, 0, validatorCount - 1L);
         if (changeSeconds != null) {
-            cluster.getContext().scheduler().scheduleAt((long) (changeSeconds * EventScheduler.MICROS_PER_SECOND), () -> approveChange(cluster, validatorCount));
+            cluster.getContext()
+                    .scheduler()
+                    .scheduleAt(
+                            (long) (changeSeconds * EventScheduler.MICROS_PER_SECOND),
+                            () -> approveChange(cluster, validatorCount));
         }
         return cluster.getValidators().subList(removedCount, validatorCount);
     }
@@ -40,8 +47,13 @@ final class TimedChange {
         SimulatedConsortium consortium = cluster.getConsortium();
         ProposalBuilder proposal = consortium.createProposal();
         IntStream.range(0, removedCount).forEach(proposal::removeMember);
-        IntStream.range(validatorCount, validatorCount + addedCount).mapToObj(consortium::createMember).forEach(proposal::putMember);
-        proposal.setAbsentMembers(IntStream.range(removedCount, validatorCount).filter(index -> cluster.getValidators().get(index).findProcess() == null).boxed().toList());
+        IntStream.range(validatorCount, validatorCount + addedCount)
+                .mapToObj(consortium::createMember)
+                .forEach(proposal::putMember);
+        proposal.setAbsentMembers(IntStream.range(removedCount, validatorCount)
+                .filter(index -> cluster.getValidators().get(index).findProcess() == null)
+                .boxed()
+                .toList());
         consortium.submitRecord(consortium.approveProposal(proposal.build()));
     }
 }

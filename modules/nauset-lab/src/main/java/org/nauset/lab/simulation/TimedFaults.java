@@ -133,8 +133,10 @@ final class TimedFaults {
     }
 
     private List<SimulatedValidator> selectValidators(SimulatedCluster cluster, Network network, int count) {
-        List<SimulatedValidator> members = cluster.getValidators().subList(0, cluster.getGenesis().getValidatorCount());
-return selectsBestConnected ? members.stream()
+        List<SimulatedValidator> members =
+                cluster.getValidators().subList(0, cluster.getGenesis().getValidatorCount());
+        return selectsBestConnected
+                ? members.stream()
                         .sorted(Comparator.comparingDouble(
                                 validator -> sumRoundTripsMillis(network, validator.getIndex())))
                         .limit(count)

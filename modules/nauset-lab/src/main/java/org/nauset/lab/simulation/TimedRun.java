@@ -59,8 +59,8 @@ final class TimedRun {
     @ArgGroup(exclusive = false, heading = "Faults in timed mode:%n")
     private TimedFaults faults = new TimedFaults();
 
-@ArgGroup(exclusive = false, heading = "A change of committee in timed mode:%n")
-private TimedChange change = new TimedChange();
+    @ArgGroup(exclusive = false, heading = "A change of committee in timed mode:%n")
+    private TimedChange change = new TimedChange();
 
     @Option(names = "--payload-bytes", description = "The size of each of the 500 instructions per second.")
     private int payloadBytes;
@@ -111,7 +111,9 @@ private TimedChange change = new TimedChange();
         Network network = readNetwork(validatorCount);
         SimulatedCluster cluster = new SimulatedCluster(
                 context,
-                keys, change.getAddedCount(), DelayModel.createWanModel(network, context.random()),
+                keys,
+                change.getAddedCount(),
+                DelayModel.createWanModel(network, context.random()),
                 PeerMessage.MAX_FRAME_BYTES,
                 index -> new ValidatorOptions(
                         createSettings(index),
@@ -123,7 +125,8 @@ private TimedChange change = new TimedChange();
                 payloadBytes,
                 0,
                 keys.getGenesis().parameters().maxPayloadBytes());
-        for (int index = 0; index < cluster.getValidators().size(); index++) { cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
+        for (int index = 0; index < cluster.getValidators().size(); index++) {
+            cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
             cluster.getNetwork().setReceiveRate(index, linkBytesPerSecond);
         }
         List<SimulatedValidator> submitters = new ArrayList<>(change.scheduleChange(cluster));
@@ -141,14 +144,16 @@ private TimedChange change = new TimedChange();
         long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
         long submittedCount = 0;
         long warmupCoinCount = 0;
-long firstEpochEndMicros = 0;
+        long firstEpochEndMicros = 0;
         ClusterTotals settledTotals = null;
 
         // The load continues until the last measured instruction is final, so that rounds keep their pace.
         while (context.getNowMicros() < endMicros
                 || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
             context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
-if (cluster.getLedger().getChanges().getCommittee().epoch() == 0) { firstEpochEndMicros = context.getNowMicros(); }
+            if (cluster.getLedger().getChanges().getCommittee().epoch() == 0) {
+                firstEpochEndMicros = context.getNowMicros();
+            }
             if (timelineMillis > 0
                     && context.getNowMicros() % (timelineMillis * EventScheduler.MICROS_PER_MILLI) == 0) {
                 printTimelineRow(context, submitters, meter.takeCounts(), output);
@@ -218,7 +223,9 @@ if (cluster.getLedger().getChanges().getCommittee().epoch() == 0) { firstEpochEn
         Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         summary.put("measured_coin_decisions", measuredCoinCount);
-if (firstEpochEndMicros < context.getNowMicros()) { summary.put("boundary_ms", firstEpochEndMicros / EventScheduler.MICROS_PER_MILLI); }
+        if (firstEpochEndMicros < context.getNowMicros()) {
+            summary.put("boundary_ms", firstEpochEndMicros / EventScheduler.MICROS_PER_MILLI);
+        }
         output.println(JsonDocuments.formatDocument(summary, false));
         output.flush();
     }

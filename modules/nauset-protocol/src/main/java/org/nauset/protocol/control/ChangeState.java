@@ -117,7 +117,7 @@ public record ChangeState(
 
     /** Like {@link #verifyRecord}, for a record that may have too few signatures. */
     public void verifyPartialRecord(ControlRecord record, Epoch epoch, KeyDecoder decoder) {
-        checkStatement(record, epoch, decoder);
+        checkStatement(record, epoch);
         if (isApproval(record)) {
             verifyApprovals(record, epoch, decoder);
         } else {
@@ -127,6 +127,10 @@ public record ChangeState(
                     getStart().proposal().committee()::findRecipient,
                     Member::validatorPublicKey,
                     decoder);
+        }
+        // Last, so that a record without approvals cannot cost hundreds of point multiplications.
+        if (record instanceof StartRecord newStart) {
+            newStart.proposal().checkNewKeys(epoch.committee(), decoder);
         }
     }
 
@@ -179,10 +183,10 @@ public record ChangeState(
         return start;
     }
 
-    private void checkStatement(ControlRecord record, Epoch epoch, KeyDecoder decoder) {
+    private void checkStatement(ControlRecord record, Epoch epoch) {
         if (record instanceof StartRecord newStart) {
             newStart.proposal().checkSuccessor(epoch.committee());
-            newStart.proposal().checkNewKeys(epoch.committee(), decoder);
+
         } else if (record instanceof DealingRecord dealing) {
             checkProposalDigest(dealing.proposalDigest());
             if (epoch.committee().findRecipient(dealing.dealerMemberIndex()) == null) {

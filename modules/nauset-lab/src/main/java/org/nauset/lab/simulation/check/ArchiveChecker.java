@@ -42,6 +42,7 @@ public final class ArchiveChecker {
     private final long lastHeight;
     private final LongRanges recoverableHeights;
 
+    /** @param holders the validators of the newest committee, and those that have just left it */
     public ArchiveChecker(List<Holder> holders, long lastHeight) {
         this.lastHeight = lastHeight;
         recoverableHeights = holders.stream()

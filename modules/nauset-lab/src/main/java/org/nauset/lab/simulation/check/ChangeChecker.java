@@ -68,6 +68,11 @@ public final class ChangeChecker {
         return memberIndex < getCommittee().nextMemberIndex() && getCommittee().findMember(memberIndex) == null;
     }
 
+    public boolean hasJustLeft(int memberIndex) {
+        return isRemoved(memberIndex)
+                && epochs.getEpoch(getCommittee().epoch() - 1).committee().findMember(memberIndex) != null;
+    }
+
     /** True if a signature of the member's key may have become invalid. */
     public boolean hasLostMemberKey(int memberIndex) {
         return isRemoved(memberIndex)

@@ -9,7 +9,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
-import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.ledger.ClientRecord;
@@ -19,17 +18,14 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CoreDecorator;
-import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EpochStatus;
-import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.port.ValidatorStore;
-import org.nauset.lab.adversary.Adversary;
 import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.lab.simulation.check.CheckedEnvelopeQueue;
 import org.nauset.lab.simulation.engine.EventScheduler;
@@ -40,6 +36,7 @@ import org.nauset.protocol.control.ChangeStatus;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.submission.AdmissionResult;
 import org.nauset.validator.submission.SubmissionQueue;
@@ -62,7 +59,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private final long monotonicOffsetMillis;
 
     private @Nullable Components components;
-    private @Nullable Adversary adversary;
+    private final ProcessDecorator decorator;
     private @Nullable EpochStatus epochStatus;
     private boolean isStepScheduled;
     private long timerMicros = Long.MAX_VALUE;
@@ -76,6 +73,11 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         loop = new ProcessLoop(context.scheduler(), validator::handleFailure);
         host = options.timing().hostFactory().apply(loop::scheduleAction, context.random());
         monitor = new ProcessMonitor(cluster, validator);
+        decorator = new ProcessDecorator(
+                cluster,
+                validator.getIndex(),
+                options.parentOverride(),
+                network -> monitor.observeNetwork(host.decorateNetwork(network)));
 
         queue = new SubmissionQueue(
                 cluster.getGenesis(), validator.getIndex(), this, this::scheduleStep, unusedLatencyMillis -> {});
@@ -190,7 +192,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     @Nullable
     ClientTreatment findTreatment() {
-        return adversary == null ? null : adversary.getClientTreatment();
+        return decorator.findTreatment();
     }
 
     ClientRegistry getRegistry() {
@@ -220,9 +222,13 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
             return;
         }
         ClientRegistry registry = getRegistry();
+        ClientTreatment treatment = findTreatment();
         long submittedMicros = context.getNowMicros();
         for (Envelope envelope : envelopes) {
-            if (adversary != null && adversary.getClientTreatment().dropsEnvelope(envelope)) {
+            if (treatment != null && treatment.dropsEnvelope(envelope)) {
+                continue;
+            }
+            if (validator.isHonest() && !isValidInEpoch(envelope)) {
                 continue;
             }
             ClientRecord client = registry.findClient(envelope.getClientId());
@@ -245,13 +251,25 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         }
     }
 
+    /** The workload may know a later epoch than this validator. */
+    private boolean isValidInEpoch(Envelope envelope) {
+        Committee committee = getEpochStatus().epoch().committee();
+        try {
+            envelope.checkLimits(committee.parameters(), committee.protocolVersion());
+        } catch (MalformedException refusal) {
+            return false;
+        }
+        return !envelope.getKind().isRegistration()
+                || committee.findMember(envelope.decodeIdentity().memberIndex()) != null;
+    }
+
     private CoreDecorator handleEpochStart(ClusterContext epochContext, int committeeIndex) {
         cluster.network.setEpochContext(validator.getIndex(), epochContext);
         monitor.enterEpoch(epochContext.getEpoch());
         queue.setCommittee(epochContext.getCommittee());
 
-        adversary = cluster.createAdversary(validator.getIndex(), epochContext);
-        return new EpochDecorator(epochContext, committeeIndex);
+        decorator.enterEpoch(epochContext, committeeIndex);
+        return decorator;
     }
 
     private Components getComponents() {
@@ -273,7 +291,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private void runStep() {
         isStepScheduled = false;
         EpochRunner runner = getComponents().runner();
-        long deadlineMillis = Math.min(runner.runStep(), adversary == null ? Long.MAX_VALUE : adversary.runStep());
+        long deadlineMillis = Math.min(runner.runStep(), decorator.runStep());
         monitor.checkStep(runner.getStatus());
         epochStatus = runner.getEpochStatus();
         if (!epochStatus.isUnconfirmed()) {
@@ -292,50 +310,6 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                     scheduleStep();
                 }
             });
-        }
-    }
-
-    private final class EpochDecorator implements CoreDecorator {
-        private final ClusterContext epochContext;
-        private final ParentOverride parentOverride;
-        private @Nullable MutatingNetwork mutatingNetwork;
-
-        EpochDecorator(ClusterContext epochContext, int committeeIndex) {
-            this.epochContext = epochContext;
-            parentOverride = options.parentOverride() instanceof AdversarialParents parents
-                    ? parents.withCommittee(epochContext.getCommittee(), committeeIndex)
-                    : options.parentOverride();
-        }
-
-        @Override
-        public ValidatorKeys decorateKeys(ValidatorKeys keys) {
-            return adversary == null ? keys : adversary.decorateKeys(keys);
-        }
-
-        @Override
-        public CorePorts decoratePorts(CorePorts ports) {
-            mutatingNetwork = cluster.createMutatingNetwork(validator.getIndex(), epochContext, ports.network());
-            CorePorts observed = new CorePorts(
-                    ports.clock(),
-                    ports.tasks(),
-                    mutatingNetwork != null
-                            ? mutatingNetwork
-                            : monitor.observeNetwork(host.decorateNetwork(ports.network())),
-                    ports.store(),
-                    ports.envelopes(),
-                    ports.blockListener(),
-                    parentOverride);
-            return adversary == null ? observed : adversary.decoratePorts(observed);
-        }
-
-        @Override
-        public void observeMessage(int peerIndex, VerifiedMessage message) {
-            if (adversary != null) {
-                adversary.observeMessage(peerIndex, message);
-            }
-            if (mutatingNetwork != null) {
-                mutatingNetwork.recordMessage(message.getMessage());
-            }
         }
     }
 }

@@ -2,6 +2,9 @@ package org.nauset.lab.simulation.cluster;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
@@ -15,6 +18,7 @@ import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 
 /**
@@ -47,6 +51,7 @@ public final class SimulatedValidator {
     private boolean isRetired;
     private boolean hasStaleDisk;
     private boolean isUnconfirmed;
+    private boolean hasLostSecrets;
 
     SimulatedValidator(SimulatedCluster cluster, int index, ValidatorOptions options) {
         this.cluster = cluster;
@@ -92,7 +97,7 @@ public final class SimulatedValidator {
 
     /** True if the validator must be active and up to date once the faults have ended. */
     public boolean isExpectedToProgress() {
-        return isHonest() && !isRetired;
+        return isHonest() && !isRetired && !hasLostSecrets;
     }
 
     /** True from a wipe or a rollback until the validator signs a unit again. */
@@ -164,6 +169,17 @@ public final class SimulatedValidator {
         if (!lostHeights.isEmpty()) {
             throw new InvariantViolation("kept_blocks", "validator=" + index + " has discarded heights=" + lostHeights);
         }
+    }
+
+    /** Copies the key directory, and returns the action that restores the copy. The validator may then never vote again. */
+    public Runnable createKeyBackup() {
+        Map<String, Bytes> backup = new TreeMap<>();
+        secretStore.listNames().forEach(name -> backup.put(name, Objects.requireNonNull(secretStore.readSecret(name))));
+        return () -> {
+            hasLostSecrets = true;
+            secretStore.listNames().forEach(secretStore::eraseSecret);
+            backup.forEach(secretStore::writeSecret);
+        };
     }
 
     /** Call during an outage, with every change of the disk that loses synced data. */

@@ -37,6 +37,20 @@ final class DataLossFaults {
         }
     }
 
+    /** Copies the key directory now, and later gives the validator that copy and an empty data directory. */
+    void injectMachineLoss() {
+        SimulatedValidator validator = drawValidator();
+        Runnable restoreKeys = validator.createKeyBackup();
+        period.scheduleFault(period.drawDurationMicros(), () -> {
+            if (canLoseData(validator)) {
+                replaceDisk(validator, "machine_losses", () -> {
+                    validator.getDisk().wipeDisk();
+                    restoreKeys.run();
+                });
+            }
+        });
+    }
+
     /** Takes a backup now and restores it later. The operator omits the mark only where peers must reveal it. */
     void injectRollback() {
         SimulatedValidator validator = drawValidator();

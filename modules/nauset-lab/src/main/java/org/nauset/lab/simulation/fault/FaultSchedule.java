@@ -65,6 +65,7 @@ public final class FaultSchedule {
             case POWER_LOSS_AFTER_UNIT -> machineFaults.injectPowerLossAfterUnit();
             case POWER_LOSS_IN_RECOVERY -> machineFaults.injectPowerLossInRecovery();
             case POWER_LOSS_IN_CHANGE -> machineFaults.injectPowerLossInChange();
+            case MACHINE_LOSS -> dataLossFaults.injectMachineLoss();
             case DISK_WIPE -> dataLossFaults.injectWipe();
             case DISK_ROLLBACK -> dataLossFaults.injectRollback();
             case FLIPPED_BYTE -> dataLossFaults.injectFlippedByte();

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
@@ -240,6 +241,61 @@ class EpochFailureTest {
         assertThatThrownBy(() -> cluster.startValidator(3))
                 .hasMessageContaining("the data directory is in epoch=1")
                 .hasMessageContaining("epochs.json");
+    }
+
+    @Test
+    void wipedValidatorReturnsWhenOnlyOneOtherGenesisMemberRemains() {
+        startCluster(script -> {
+            script.spareCount = 2;
+            script.snapshotInterval = 10;
+            script.gcDepth = 10;
+            script.storeCustomizer =
+                    settings -> settings.withSegmentBytes(4 << 10).withRetention(1, null);
+        });
+        List.of(4, 5).forEach(cluster::startValidator);
+        changes.changeCommittee(proposal -> proposal.removeMember(0)
+                .removeMember(1)
+                .putMember(changes.consortium.createMember(4))
+                .putMember(changes.consortium.createMember(5)));
+        changes.waitForVoters(2, 3, 4, 5);
+        List.of(0, 1).forEach(cluster::stopValidator);
+        cluster.waitUntil("retention", () -> cluster.getProcess(2).getArchive().getFirstRetainedHeight() > 1);
+
+        cluster.replaceDisk(3);
+
+        changes.waitForVoters(3);
+        assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
+    }
+
+    @Test
+    void retiredValidatorMayBeWipedOnceItHasSuppliedTheBlocksThatOnlyItHolds() {
+        startCluster(script -> {
+            script.validatorCount = 5;
+            script.snapshotInterval = 10;
+            script.gcDepth = 10;
+        });
+        cluster.runLoad(0, 200, List.of(0));
+        cluster.waitForIdenticalBlocks(10);
+        cluster.dropDeliveries(
+                delivery -> delivery.message() instanceof BlockRequest request && request.firstHeight() <= 20);
+        for (int index = 0; index < 4; index++) {
+            cluster.replaceDisk(index);
+            changes.waitForVoters(index);
+        }
+        changes.changeCommittee(proposal -> proposal.removeMember(4));
+        changes.waitForRole(4, EpochStatus.Role.RETIRED);
+        cluster.runFor(5000);
+        assertThat(cluster.getStatus(4).maintenance().wipeObstacle()).contains("from height=1 to");
+
+        cluster.dropDeliveries(_ -> false);
+        cluster.waitUntil("the copies", () -> cluster.getStatus(4).maintenance().wipeObstacle() == null);
+        cluster.stopValidator(4);
+
+        cluster.waitUntilAll(
+                "the whole history",
+                status -> status.backfill().unobtainableHeights().isEmpty());
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(5)))
+                .hasSize(200);
     }
 
     /** Replaces validator 0 with validator 4, and returns the number of steps. */

@@ -1,0 +1,80 @@
+package org.nauset.consensus.epoch;
+
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.context.PeerOutbox;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.port.BackfillStatus;
+import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.sync.OtherEpochSync;
+import org.nauset.protocol.control.Epoch;
+
+/**
+ * Supplies what a session's own committee cannot. A validator that is epochs behind gets a snapshot from the newest committee,
+ * because too few members of its own may remain to confirm one. A current validator gets the blocks that only departed members hold.
+ */
+final class OtherEpochSources {
+    /** The own committee normally ends the lag within this time. */
+    private static final long SNAPSHOT_DELAY_MILLIS = 3000;
+
+    private final RunnerContext context;
+    private final EpochSession session;
+    private final ClusterContext cluster;
+    private @Nullable OtherEpochSync sync;
+
+    /** When the session's epoch was last the newest known one. */
+    private long currentMillis;
+
+    OtherEpochSources(RunnerContext context, EpochSession session, ClusterContext cluster) {
+        this.context = context;
+        this.session = session;
+        this.cluster = cluster;
+        currentMillis = context.ports().clock().getMonotonicMillis();
+    }
+
+    void handleMessage(int memberIndex, PeerMessage message) {
+        if (sync == null || !message.getType().isValidInAnyEpoch()) {
+            return;
+        }
+        int peerIndex = sync.getCommittee().findCommitteeIndex(memberIndex);
+        if (peerIndex >= 0
+                && (sync.getCommittee().epoch() > session.getNumber() || session.findPeerIndex(memberIndex) < 0)) {
+            sync.handleMessage(peerIndex, message);
+        }
+    }
+
+    /** Returns when to call it again. */
+    long runStep() {
+        long nowMillis = context.ports().clock().getMonotonicMillis();
+        int newestEpoch = context.proofs().getChain().getNewest().getNumber();
+        if (newestEpoch > session.getNumber()) {
+            return nowMillis < currentMillis + SNAPSHOT_DELAY_MILLIS
+                    ? currentMillis + SNAPSHOT_DELAY_MILLIS
+                    : getSync(newestEpoch).downloadSnapshot();
+        }
+        currentMillis = nowMillis;
+        BackfillStatus backfill = session.core.getBackfillStatus();
+        return newestEpoch > 0
+                        && backfill.missingHeights().isEmpty()
+                        && !backfill.unobtainableHeights().isEmpty()
+                ? getSync(newestEpoch - 1).downloadHistory()
+                : Long.MAX_VALUE;
+    }
+
+    private OtherEpochSync getSync(int epochNumber) {
+        if (sync == null || sync.getCommittee().epoch() != epochNumber) {
+            Epoch epoch = context.proofs().getChain().getEpoch(epochNumber);
+            CorePorts ports = context.createCorePorts(epoch.committee(), session);
+            sync = new OtherEpochSync(
+                    new CoreContext(
+                            new ClusterContext(cluster.getClusterGenesis(), epoch, cluster.getSchemes()),
+                            context.createSettings(epoch.committee()),
+                            null,
+                            ports,
+                            new PeerOutbox(ports.network(), ports.clock())),
+                    session.core.getChain());
+        }
+        return sync;
+    }
+}

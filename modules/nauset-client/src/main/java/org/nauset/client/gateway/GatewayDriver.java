@@ -345,7 +345,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     }
 
     private void runStep() {
-        long dueMillis = router.runStep();
+        long dueMillis = router.runStep(heldRequests.size());
         routerStatistics = router.createStatistics();
         long nowMillis = ports.getMillis();
         if (state == State.CHECKING) {

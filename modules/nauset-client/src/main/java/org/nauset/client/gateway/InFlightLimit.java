@@ -20,8 +20,7 @@ final class InFlightLimit {
     private static final int MAX_SCORE_STEP = OVERLOAD_SCORE / 2;
     /** Until a confirmed overload has lasted, the backlog may exceed its limit by this many full units. */
     private static final int BURST_UNIT_COUNT = 4;
-    /** For this long after a stall of the whole cluster, a backlog is expected. */
-    private static final long STALL_RECOVERY_MILLIS = 6000;
+
     /** So few instructions are no backlog, whatever the rate of receipts. */
     private static final int SMALL_COUNT = 4;
     /** A longer outage would leave a backlog that delays the instructions after it. */
@@ -61,7 +60,7 @@ final class InFlightLimit {
     }
 
     void recordOutcome(long nowMillis) {
-        if (nowMillis - progressMillis > LONG_GAP_MILLIS) {
+        if (hasLongGap(nowMillis)) {
             recoveryEndMillis = nowMillis + 2 * Math.min(OUTAGE_MILLIS, nowMillis - progressMillis);
             // The gap has displaced a part of the earlier receipts.
             recoveryAllowance = earlierReceipts.getSum(nowMillis) * 3 / 2;
@@ -82,14 +81,13 @@ final class InFlightLimit {
         }
         CongestionMonitor congestion = router.getCongestion();
         int receiptCount = (int) recentReceipts.getSum(nowMillis);
-        boolean isAboveUsualRate = (hasHistory || (!hasReceipt && nowMillis - progressMillis < LONG_GAP_MILLIS))
+        boolean isAboveUsualRate = (hasHistory || (!hasReceipt && !hasLongGap(nowMillis)))
                 && inFlightCount
                         > Math.max(
                                         earlierReceipts.getSum(nowMillis),
                                         nowMillis < recoveryEndMillis ? recoveryAllowance : 0)
                                 + 4L * SMALL_COUNT;
-        boolean isRecovering =
-                nowMillis < recoveryEndMillis || nowMillis - congestion.getStallEndMillis() < STALL_RECOVERY_MILLIS;
+        boolean isRecovering = nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis);
         boolean isExcessive =
                 !wasIdle && (isRecovering ? isAboveUsualRate : inFlightCount > receiptCount + SMALL_COUNT);
         boolean isRefused = congestion.isRefused(nowMillis) && router.hasBacklog(nowMillis);
@@ -118,9 +116,7 @@ final class InFlightLimit {
             overloadScore = Math.max(overloadScore, OVERLOAD_SCORE);
         }
         wasIdle = inFlightCount == 0;
-        // A backlog report shows that a validator accepts envelopes again.
-        if (nowMillis - progressMillis
-                > OUTAGE_MILLIS + (congestion.hasBacklogReport(nowMillis) ? LONG_GAP_MILLIS : 0)) {
+        if (nowMillis - progressMillis > computeMaxGapMillis(router, nowMillis)) {
             return SMALL_COUNT;
         }
         if (overloadScore >= OVERLOAD_SCORE) {
@@ -131,5 +127,18 @@ final class InFlightLimit {
         return isConfirmed && nowMillis - progressMillis < PERIOD_MILLIS
                 ? receiptCount + burstCount
                 : Integer.MAX_VALUE;
+    }
+
+    /** The wait for a first receipt counts from half the length, because no earlier block can show a stall. */
+    private boolean hasLongGap(long nowMillis) {
+        return nowMillis - progressMillis > (hasReceipt ? LONG_GAP_MILLIS : LONG_GAP_MILLIS / 2);
+    }
+
+    /** Validators that accept connections again, or report a backlog, will soon deliver receipts. */
+    private static long computeMaxGapMillis(Router router, long nowMillis) {
+        if (router.isReconnecting(nowMillis)) {
+            return 2 * OUTAGE_MILLIS;
+        }
+        return OUTAGE_MILLIS + (router.getCongestion().hasBacklogReport(nowMillis) ? LONG_GAP_MILLIS : 0);
     }
 }

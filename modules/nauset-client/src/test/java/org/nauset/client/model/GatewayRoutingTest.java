@@ -81,8 +81,10 @@ class GatewayRoutingTest {
         "PAUSE, ATLANTIC, 3.5",
         "PAUSE, GLOBAL, 3.5",
         "MIXED_AFTER_STALL, ATLANTIC, 3.5",
+        "MIXED_SLOW_ONSET, ATLANTIC, 3.5",
         "POWER_LOSS, ATLANTIC, 9",
-        "COLD_START, ATLANTIC, 9"
+        "COLD_START, ATLANTIC, 9",
+        "POWER_LOSS_WITH_WARM_UP, ATLANTIC, 9"
     })
     void recoversFromAStallWithoutAStorm(Incident incident, Network network, double maxHandshakesPerGateway) {
         Summary summary = runScenario(incident, network);
@@ -91,6 +93,14 @@ class GatewayRoutingTest {
         assertThat(summary.duplicatePercent()).isLessThanOrEqualTo(25);
         assertThat(summary.requestPercent()).isLessThanOrEqualTo(130);
         assertThat(summary.handshakesPerGateway()).isLessThanOrEqualTo(maxHandshakesPerGateway);
+    }
+
+    /** The slowest validators need 5 s for the handshakes of their own member's gateways. */
+    @Test
+    void givesTheFirstHandshakesToGatewaysWithABacklog() {
+        assertThat(runScenario(Incident.COLD_START_WITH_WARM_UP, Network.ATLANTIC)
+                        .settledP99Millis())
+                .isLessThanOrEqualTo(3500);
     }
 
     /** The model orders less when slow gateways get a larger share, because their envelopes do not merge. */

@@ -123,7 +123,7 @@ final class ModelCluster {
                         .limit(faultBound)
                         .forEach(validator ->
                                 validator.setBehavior(incident == Incident.CENSOR_NEARBY ? Incident.CENSOR : incident));
-            case MIXED, MIXED_AFTER_STALL ->
+            case MIXED, MIXED_AFTER_STALL, MIXED_SLOW_ONSET ->
                 validators
                         .subList(0, faultBound)
                         .forEach(validator -> validator.setBehavior(
@@ -132,8 +132,8 @@ final class ModelCluster {
                 validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(Incident.CENSOR));
             case BRIEF_FREEZE -> interruptValidators(faultBound, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case PAUSE -> interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
-            case POWER_LOSS, COLD_START ->
-                interruptValidators(validators.size(), Incident.KILL, ModelScenario.OUTAGE_MILLIS);
+            case POWER_LOSS, COLD_START, POWER_LOSS_WITH_WARM_UP, COLD_START_WITH_WARM_UP ->
+                interruptValidators(validators.size(), Incident.KILL, scenario.getOutageMillis());
             case HALF_LOAD -> validators.get(0).setBehavior(Incident.KILL);
             default ->
                 validators
@@ -146,13 +146,14 @@ final class ModelCluster {
         load.startIncident();
     }
 
-    /** A killed validator accepts connections again 2 s before it votes. */
+    /** A killed validator accepts connections again 2 s before it votes, or about 0.7 s if it is cold. */
     private void interruptValidators(int count, Incident behavior, int durationMillis) {
         for (ModelValidator validator : validators.subList(0, count)) {
             validator.setBehavior(behavior);
             validator.votingMillis = nowMillis + (long) durationMillis;
+            int listeningMillis = scenario.getColdFraction(nowMillis) > 0 ? random.nextInt(200, 1200) : 2000;
             scheduleTask(
-                    durationMillis - (behavior == Incident.KILL ? 2000 : 0),
+                    durationMillis - (behavior == Incident.KILL ? listeningMillis : 0),
                     () -> validator.setBehavior(Incident.NONE));
         }
     }
@@ -183,6 +184,7 @@ final class ModelCluster {
                 .mapToDouble(ModelValidator::takeClientWork)
                 .sorted()
                 .toArray();
+        roundWork *= 1 + 0.6 * scenario.getColdFraction(nowMillis);
         double processorMillis = (roundWork + clientWork[genesis.getQuorumSize() - 1]) / CORE_COUNT;
         scheduleTask(
                 (long) (Math.max(scenario.getRoundMillis(nowMillis), processorMillis) * random.nextDouble(0.9, 1.1)),

@@ -36,6 +36,7 @@ final class ModelConnection implements GatewayConnection {
 
     private int validatorStreamId;
     private long delayEndMillis;
+    private long lastWriteMillis;
     private long nextReportMillis;
     private long reportIntervalMillis = 200;
     private boolean isConnected;
@@ -123,7 +124,7 @@ final class ModelConnection implements GatewayConnection {
             });
         }
         cluster.measurements.rejectionCount++;
-        int retryDelayMillis = code == ErrorCode.UNAVAILABLE ? 1000 : 80;
+        int retryDelayMillis = code != ErrorCode.UNAVAILABLE ? 80 : validator.isVoting() ? 1000 : 250;
         response.addResults(ApiMessages.createRejection(
                 envelope, EnvelopeResult.Disposition.REFUSED, ApiErrors.createError(code, "", retryDelayMillis)));
     }
@@ -211,7 +212,9 @@ final class ModelConnection implements GatewayConnection {
 
     private void sendToGateway(Runnable handler) {
         validator.addClientWork(WRITE_COST);
-        cluster.scheduleTask(oneWayMillis, () -> {
+        lastWriteMillis =
+                Math.max(lastWriteMillis, cluster.getMillis() + (isReset ? 0 : validator.getResponseDelayMillis()));
+        cluster.scheduleTask(lastWriteMillis - cluster.getMillis() + oneWayMillis, () -> {
             if (!isClosed) {
                 handler.run();
             }

@@ -41,7 +41,9 @@ final class ModelLoad {
     }
 
     void startIncident() {
-        if (scenario.incident() == Incident.GATEWAY_RESTART || scenario.incident() == Incident.COLD_START) {
+        if (scenario.incident() == Incident.GATEWAY_RESTART
+                || scenario.incident() == Incident.COLD_START
+                || scenario.incident() == Incident.COLD_START_WITH_WARM_UP) {
             gateways.forEach(ModelGateway::restartGateway);
         } else if (scenario.isOverload()) {
             double totalRate = ModelScenario.CAPACITY * (scenario.incident() == Incident.OVERLOAD ? 1.2 : 3);

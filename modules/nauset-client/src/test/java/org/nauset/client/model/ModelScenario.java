@@ -21,7 +21,12 @@ record ModelScenario(
     static final int ONSET_MILLIS = 25_000;
     static final int END_MILLIS = ONSET_MILLIS + 40_000;
     static final int PAUSE_MILLIS = 5000;
-    static final int OUTAGE_MILLIS = 8000;
+
+    /** On hosts, the time from the start of all validators to their first quorum, and from there to full speed. */
+    private static final int START_MILLIS = 3000;
+
+    private static final int WARM_UP_MILLIS = 18_000;
+
     /** The highest rate at which the modelled validators keep p99 below 1.5 s, at scale 1. */
     static final int CAPACITY = 150_000;
 
@@ -96,6 +101,8 @@ record ModelScenario(
         MIXED,
         /** As MIXED, and the first round takes 3 s. */
         MIXED_AFTER_STALL,
+        /** As MIXED, with the onset that 150 hosts had: rounds of 700 ms for 5 s, and then of 210 ms for 7 s. */
+        MIXED_SLOW_ONSET,
         /** The validators of the best-connected sites censor. */
         CENSOR_NEARBY,
         /** f validators censor, and every gateway prefers seven of them. */
@@ -106,10 +113,14 @@ record ModelScenario(
         SLOW_ROUNDS,
         /** f + 1 validators freeze for PAUSE_MILLIS. */
         PAUSE,
-        /** Every validator is down for OUTAGE_MILLIS. */
+        /** Every validator is down for PAUSE_MILLIS, and then starts. */
         POWER_LOSS,
         /** As POWER_LOSS, and the gateways start during it. */
         COLD_START,
+        /** As POWER_LOSS, and the validators are as slow as cold JVMs on hosts. */
+        POWER_LOSS_WITH_WARM_UP,
+        /** Gateways and such validators start at the same moment. */
+        COLD_START_WITH_WARM_UP,
         GATEWAY_RESTART,
         /** Ten slow gateways add 125% of the load for 20 s, in files. */
         FILES,
@@ -131,13 +142,26 @@ record ModelScenario(
         return !isOverload() || memberIndex >= validatorCount / 2;
     }
 
+    /** From the onset of a power loss or cold start to the next quorum. */
+    int getOutageMillis() {
+        return START_MILLIS + (incident == Incident.COLD_START_WITH_WARM_UP ? 0 : PAUSE_MILLIS);
+    }
+
+    /** The part of the validators' warm-up that remains: 1 until their first quorum, and 0 at full speed. */
+    double getColdFraction(long nowMillis) {
+        boolean isCold = nowMillis >= ONSET_MILLIS
+                && (incident == Incident.POWER_LOSS_WITH_WARM_UP || incident == Incident.COLD_START_WITH_WARM_UP);
+        double votingMillis = (double) Math.max(0, nowMillis - ONSET_MILLIS - getOutageMillis());
+        return isCold ? Math.max(0, 1 - votingMillis / WARM_UP_MILLIS) : 0;
+    }
+
     /** From when the targets for the settled state apply. */
     int getSettledMillis() {
         return ONSET_MILLIS
                 + switch (incident) {
                     case PAUSE -> PAUSE_MILLIS + 3000;
-                    case POWER_LOSS -> OUTAGE_MILLIS + 5000;
-                    case COLD_START -> OUTAGE_MILLIS;
+                    case POWER_LOSS, POWER_LOSS_WITH_WARM_UP -> getOutageMillis() + 5000;
+                    case COLD_START, COLD_START_WITH_WARM_UP -> getOutageMillis();
                     default -> 10_000;
                 };
     }
@@ -150,8 +174,12 @@ record ModelScenario(
                     case KILL, FREEZE -> network.crashRoundMillis;
                     case MIXED, MIXED_AFTER_STALL ->
                         nowMillis < ONSET_MILLIS + 2000 ? network.attackRoundMillis + 45 : network.attackRoundMillis;
+                    case MIXED_SLOW_ONSET ->
+                        nowMillis < ONSET_MILLIS + 5000
+                                ? 680
+                                : nowMillis < ONSET_MILLIS + 12_000 ? 190 : network.attackRoundMillis;
                     case SLOW_ROUNDS -> 215;
-                    default -> network.healthyRoundMillis;
+                    default -> (int) (network.healthyRoundMillis / (1 - 0.7 * getColdFraction(nowMillis)));
                 };
         return settledMillis + Math.max(0, validatorCount - 64) / 4;
     }

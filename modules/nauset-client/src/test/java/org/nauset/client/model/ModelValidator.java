@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.nauset.client.model.ModelScenario.Incident;
 import org.nauset.protocol.envelope.Envelope;
@@ -20,6 +21,9 @@ final class ModelValidator {
 
     private static final double HANDSHAKE_COST = 1.5;
     private static final double HANDSHAKE_CORES = 0.5;
+
+    /** The registration, and the TLS handshake with the first call. */
+    private static final int HANDSHAKE_STEP_COUNT = 2;
     /** As in a validator, the limit falls by a quarter of a unit for each unit that leaves the member a backlog. */
     private static final int MAX_QUEUE_UNIT_COUNT = 8;
 
@@ -50,6 +54,10 @@ final class ModelValidator {
 
     private final ModelCluster cluster;
     private final int unitBytes;
+
+    /** From 0 for the slowest host to 1 for the fastest. */
+    private final double coldSpeed;
+
     private final List<MemberQueue> memberQueues;
     /** The queues that are not empty, in the order of their next turn. */
     private final Queue<MemberQueue> activeQueues = new ArrayDeque<>();
@@ -63,6 +71,7 @@ final class ModelValidator {
     ModelValidator(ModelCluster cluster, int index) {
         this.cluster = cluster;
         this.index = index;
+        coldSpeed = new SplittableRandom(cluster.scenario.seed() * 1000 + index).nextDouble();
         unitBytes = cluster.genesis.parameters().maxUnitBytes();
         memberQueues = Stream.generate(MemberQueue::new)
                 .limit(cluster.scenario.validatorCount())
@@ -130,13 +139,31 @@ final class ModelValidator {
         connections.add(connection);
         runWhenAwake(() -> {
             cluster.measurements.handshakeCount++;
-            handshakeEndMillis = Math.max(handshakeEndMillis, (double) cluster.getMillis())
-                    + HANDSHAKE_COST * cluster.scenario.scale() / HANDSHAKE_CORES;
-            cluster.scheduleTask((long) handshakeEndMillis - cluster.getMillis(), () -> {
-                addClientWork(HANDSHAKE_COST);
-                handshakeHandler.run();
-            });
+            runHandshakeSteps(HANDSHAKE_STEP_COUNT, handshakeHandler);
         });
+    }
+
+    /** How long each message to a gateway waits in a cold validator. The slowest hosts lag by over a second. */
+    long getResponseDelayMillis() {
+        return (long)
+                (cluster.scenario.getColdFraction(cluster.getMillis()) * (20 + 1500 * Math.pow(1 - coldSpeed, 8)));
+    }
+
+    /** Each step queues behind those of all other handshakes. A cold validator finishes 25 to 150 per second. */
+    private void runHandshakeSteps(int stepCount, Runnable handshakeHandler) {
+        if (stepCount == 0) {
+            addClientWork(HANDSHAKE_COST);
+            handshakeHandler.run();
+            return;
+        }
+        double handshakeMillis = Math.max(
+                HANDSHAKE_COST / HANDSHAKE_CORES,
+                cluster.scenario.getColdFraction(cluster.getMillis()) * 1000 / (25 + 125 * coldSpeed));
+        handshakeEndMillis = Math.max(handshakeEndMillis, (double) cluster.getMillis())
+                + handshakeMillis * cluster.scenario.scale() / HANDSHAKE_STEP_COUNT;
+        cluster.scheduleTask(
+                (long) handshakeEndMillis - cluster.getMillis(),
+                () -> runHandshakeSteps(stepCount - 1, handshakeHandler));
     }
 
     void receiveCopy(Copy copy) {

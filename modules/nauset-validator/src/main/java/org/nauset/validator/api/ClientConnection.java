@@ -60,6 +60,7 @@ final class ClientConnection {
     private Runnable taskCancellation = () -> {};
     private long receivedBytes;
     private boolean isRegistered;
+    private boolean hasStartedHandshake;
     private long throttleEndNanos = System.nanoTime();
     private int badSignatureCount;
 
@@ -134,7 +135,9 @@ final class ClientConnection {
 
     void scheduleRead(Runnable read) {
         if (!isAuthenticated()) {
-            submitTask(executors.getLoopExecutors(getEventLoop()).handshakes(), () -> {
+            ServiceExecutors.LoopExecutors loop = executors.getLoopExecutors(getEventLoop());
+            submitTask(hasStartedHandshake ? loop.startedHandshakes() : loop.newHandshakes(), () -> {
+                hasStartedHandshake = true;
                 // Otherwise the handshakes that have waited longest would be evicted just after they have been paid
                 // for.
                 handshakeSlot.resetAge();

@@ -26,8 +26,12 @@ final class ServiceExecutors implements AutoCloseable {
     /** Reading a request, and the flush that gRPC runs as a later task. */
     private static final long CALL_OVERHEAD_NANOS = 50_000;
 
-    /** The executors that run on one event loop. */
-    record LoopExecutors(FairExecutor handshakes, FairExecutor calls) {}
+    /**
+     * The executors that run on one event loop.
+     *
+     * @param startedHandshakes a connection's buffers after its first, which must not wait behind all new connections again
+     */
+    record LoopExecutors(FairExecutor newHandshakes, FairExecutor startedHandshakes, FairExecutor calls) {}
 
     private final Consumer<Throwable> failureHandler;
     private final CpuBudget serviceBudget;
@@ -60,6 +64,7 @@ final class ServiceExecutors implements AutoCloseable {
         return executorsByLoop.computeIfAbsent(
                 eventLoop,
                 _ -> new LoopExecutors(
+                        createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS),
                         createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS),
                         createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS)));
     }

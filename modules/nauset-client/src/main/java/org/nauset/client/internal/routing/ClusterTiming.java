@@ -22,8 +22,16 @@ final class ClusterTiming {
     private static final long MAX_BOUND_MILLIS = 2500;
     /** A cluster that has made no block for this long was stalled, which is no single validator's fault. */
     private static final long STALL_MILLIS = 2000;
+    /** For this long after a disruption, a backlog is expected. */
+    private static final long RECOVERY_MILLIS = 6000;
+
     /** The time constant of the moving averages. */
     private static final double SMOOTHING_MILLIS = 1000;
+
+    private static final double USUAL_SMOOTHING_MILLIS = 30_000;
+
+    /** Overload alone does not make blocks this slow. */
+    private static final double SLOW_BLOCK_MILLIS = 400;
 
     /** Flooders alone fill less of each block. */
     private static final double LOADED_FULLNESS = 0.4;
@@ -40,12 +48,14 @@ final class ClusterTiming {
 
     private double latencyMillis = 600;
     private double blockIntervalMillis = 100;
+    private double usualIntervalMillis = blockIntervalMillis;
     /** The mean of a block's timestamp minus the local send time of its envelopes; NaN before the first sample. */
     private double clockOffsetMillis = Double.NaN;
 
     private long latencySampleMillis = DISTANT_PAST;
     private long receiptMillis = DISTANT_PAST;
     private long backlogReportMillis = DISTANT_PAST;
+    private long disruptionMillis = DISTANT_PAST;
     private long stallEndMillis = DISTANT_PAST;
     private @Nullable BlockHeader newestHeader;
     private @Nullable BlockHeader intervalStartHeader;
@@ -105,6 +115,15 @@ final class ClusterTiming {
         return stallEndMillis;
     }
 
+    /** Records the end of a time without links or blocks, or blocks at under a third of their usual rate. */
+    void recordDisruption(long nowMillis) {
+        disruptionMillis = nowMillis;
+    }
+
+    boolean isRecovering(long nowMillis) {
+        return nowMillis - disruptionMillis < RECOVERY_MILLIS;
+    }
+
     /** @param waitedMillis the age of the oldest open envelope */
     void recordBlock(BlockHeader header, long waitedMillis, long nowMillis) {
         double unexplainedMillis = newestHeader == null
@@ -112,6 +131,7 @@ final class ClusterTiming {
                 : nowMillis - receiptMillis - (header.height() - newestHeader.height()) * blockIntervalMillis;
         if (waitedMillis > STALL_MILLIS && unexplainedMillis > STALL_MILLIS) {
             stallEndMillis = nowMillis;
+            recordDisruption(nowMillis);
         }
         long blockBytes = header.payloadBytes() + (long) header.entryCount() * ENTRY_OVERHEAD_BYTES;
         fullness += (Math.max(blockBytes / maxBlockBytes, header.entryCount() / maxBlockEntries) - fullness) / 2;
@@ -123,6 +143,11 @@ final class ClusterTiming {
         double spanMillis = (double) (header.timestampMillis() - intervalStartHeader.timestampMillis());
         if (spanMillis >= SMOOTHING_MILLIS / 2) {
             double sampleMillis = spanMillis / (header.height() - intervalStartHeader.height());
+            if (sampleMillis > Math.max(SLOW_BLOCK_MILLIS, 3 * usualIntervalMillis)) {
+                recordDisruption(nowMillis);
+            }
+            usualIntervalMillis +=
+                    Math.min(1, spanMillis / USUAL_SMOOTHING_MILLIS) * (sampleMillis - usualIntervalMillis);
             blockIntervalMillis += (Math.min(sampleMillis, 3 * blockIntervalMillis) - blockIntervalMillis) / 2;
             intervalStartHeader = header;
         }

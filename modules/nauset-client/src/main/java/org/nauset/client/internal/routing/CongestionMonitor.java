@@ -49,9 +49,9 @@ public final class CongestionMonitor {
         return nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS;
     }
 
-    /** When the first receipt after the last stall of the whole cluster arrived. */
-    public long getStallEndMillis() {
-        return timing.getStallEndMillis();
+    /** True while a recent outage, stall or sharp slowdown of the whole cluster explains a backlog. */
+    public boolean isRecovering(long nowMillis) {
+        return timing.isRecovering(nowMillis);
     }
 
     /**

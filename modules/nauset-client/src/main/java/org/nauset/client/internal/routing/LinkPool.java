@@ -1,7 +1,9 @@
 package org.nauset.client.internal.routing;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
+import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,16 +28,23 @@ final class LinkPool {
     /** With a third of the validators faulty, all six standbys of one gateway in 1,400 are. */
     private static final int BASE_LINK_COUNT = 7;
     /** A gateway keeps one more link for each multiple of this rate, and counts as busy from the first. */
-    private static final int ENVELOPES_PER_SECOND_PER_LINK = 100;
+    private static final int INSTRUCTIONS_PER_SECOND_PER_LINK = 100;
     /** The mean interval between changes of the pool: 50 handshakes per second and validator from 9,000 gateways. */
     private static final long MAINTENANCE_INTERVAL_MILLIS = 3000;
 
     private static final long BUSY_MAINTENANCE_INTERVAL_MILLIS = 300;
-    private static final int MAX_CONNECTING_COUNT = 4;
-    /** With this many links refusing, the cluster is probably starting or full, and more handshakes would only slow it. */
+
+    /** With this many refusing links per parallel handshake, the cluster is probably starting or full. */
     private static final int MAX_REFUSING_COUNT = 3;
 
-    private static final long OUTAGE_HANDSHAKE_MILLIS = 6000;
+    /** A handshake of this age, times the unfinished attempts, no longer delays the next one. */
+    private static final long HANDSHAKE_HEDGE_MILLIS = 2000;
+
+    private static final long BACKLOG_HANDSHAKE_HEDGE_MILLIS = 500;
+
+    /** From this many open envelopes a gateway may have two recent handshakes, and one more for each factor of four. */
+    private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 16;
+
     private static final long MIN_RECONNECT_MILLIS = 25;
     private static final long MAX_RECONNECT_MILLIS = 800;
     /** Ranges of exponential backoff. */
@@ -52,11 +61,10 @@ final class LinkPool {
         NONE,
         /** Validators are working off a backlog, so standbys can wait. */
         DEFERRED,
-        /** No validator has answered yet. */
-        FIRST_LINK,
+
         /** Every window is full. */
         CAPACITY,
-        /** An envelope is late, or no link accepts it. */
+        /** No validator has answered yet, an envelope is late, or no link accepts it. */
         FAILOVER,
         /** The present links have all been tried. */
         REPLACEMENT
@@ -80,10 +88,8 @@ final class LinkPool {
     private int[] validatorOrder = {};
 
     private final Map<Integer, Penalty> penalties = new HashMap<>();
-    /** True from the loss of every link, after many failures, until the next inclusion. */
-    private boolean isInOutage;
 
-    private long lastOpenMillis;
+    private int maxHandshakeCount = 1;
     private int orderIndex;
     private int connectFailureCount;
     private int homeFailureCount;
@@ -196,7 +202,7 @@ final class LinkPool {
     /** Only an inclusion ends the backoff, because a validator may accept connections and then end them. */
     void recordInclusion(Link link) {
         connectFailureCount = 0;
-        isInOutage = false;
+
         if (link.validatorIndex == homeIndex) {
             homeFailureCount = 0;
         }
@@ -212,6 +218,11 @@ final class LinkPool {
                 previous == null || nowMillis - previous.endMillis() > MAX_PENALTY_MILLIS ? 0 : previous.faultCount();
         long durationMillis = Backoff.drawDelay(MIN_PENALTY_MILLIS, faultCount, MAX_PENALTY_MILLIS, ports.getRandom());
         penalties.put(link.validatorIndex, new Penalty(faultCount + 1, nowMillis + durationMillis));
+    }
+
+    /** While validators refuse connections, the next failure follows within a round trip of the backoff's end. */
+    boolean hasRecentFailure(long nowMillis) {
+        return nowMillis - nextConnectMillis < ClusterTiming.MIN_TIMEOUT_MILLIS;
     }
 
     boolean hasFailed(Link link) {
@@ -230,13 +241,16 @@ final class LinkPool {
         // An error such as NOT_ENROLLED is conclusive only from many validators, so the next one is asked soon.
         int attemptIndex = code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED ? connectFailureCount++ : 0;
         nextConnectMillis = nowMillis
-                + Backoff.drawDelay(MIN_RECONNECT_MILLIS, attemptIndex, MAX_RECONNECT_MILLIS, ports.getRandom());
-        nextMaintenanceMillis = Math.max(nextMaintenanceMillis, nowMillis + drawInterval(MAINTENANCE_INTERVAL_MILLIS));
+                + Backoff.drawDelay(
+                        MIN_RECONNECT_MILLIS,
+                        attemptIndex,
+                        MAX_RECONNECT_MILLIS / maxHandshakeCount,
+                        ports.getRandom());
+        postponeMaintenance(nowMillis);
         if (link.validatorIndex == homeIndex) {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);
         }
         closeLink(link, nowMillis);
-        isInOutage = isInOutage || (links.isEmpty() && connectFailureCount >= BASE_LINK_COUNT);
     }
 
     /**
@@ -244,21 +258,30 @@ final class LinkPool {
      *
      * @param openUnitCount how many units the open envelopes would fill
      */
-    long maintainLinks(Demand demand, long envelopesPerSecond, long openUnitCount, long timeoutMillis, long nowMillis) {
+    long maintainLinks(
+            Demand demand,
+            long instructionsPerSecond,
+            int openEnvelopeCount,
+            long openUnitCount,
+            long timeoutMillis,
+            long nowMillis) {
+        maxHandshakeCount = 1
+                + IntMath.log2(
+                                Math.max(1, 4 * openEnvelopeCount / PARALLEL_HANDSHAKE_ENVELOPE_COUNT),
+                                RoundingMode.FLOOR)
+                        / 2;
         // Any 2f + 1 validators include f + 1 honest ones.
         long targetCount = Math.min(
                 validatorOrder.length,
                 Math.min(2L * directory.getCommittee().getFaultBound() + 1, BASE_LINK_COUNT)
-                        + Math.max(openUnitCount, envelopesPerSecond / ENVELOPES_PER_SECOND_PER_LINK));
-        boolean isBusy = envelopesPerSecond >= ENVELOPES_PER_SECOND_PER_LINK;
-        if (isInOutage && !isBusy && openUnitCount == 0 && links.size() < 2) {
-            return reconnectAfterOutage(nowMillis);
-        }
+                        + Math.max(openUnitCount, instructionsPerSecond / INSTRUCTIONS_PER_SECOND_PER_LINK));
+        boolean isBusy = instructionsPerSecond >= INSTRUCTIONS_PER_SECOND_PER_LINK;
+
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
         if (demand != Demand.NONE && demand != Demand.DEFERRED && nowMillis >= nextConnectMillis) {
-            meetDemand(demand, targetCount, timeoutMillis, nowMillis);
+            meetDemand(demand, targetCount, nowMillis);
         }
 
         long intervalMillis = isBusy ? BUSY_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS;
@@ -281,33 +304,18 @@ final class LinkPool {
         List.copyOf(links).forEach(link -> closeLink(link, nowMillis));
     }
 
-    /** Restarted validators finish few handshakes per second, so each gateway asks for one and waits for it. */
-    private long reconnectAfterOutage(long nowMillis) {
-        long dueMillis = links.isEmpty()
-                ? nextConnectMillis
-                : Math.max(nextConnectMillis, lastOpenMillis + OUTAGE_HANDSHAKE_MILLIS);
-        if (nowMillis < dueMillis) {
-            return dueMillis;
+    private void meetDemand(Demand demand, long targetCount, long nowMillis) {
+        int missingCount = computeHandshakeAllowance(nowMillis);
+        if (demand != Demand.CAPACITY) {
+            missingCount = countLinks(link -> link.window.isRefusing()) >= MAX_REFUSING_COUNT * maxHandshakeCount
+                    ? 0
+                    : Math.min(missingCount, 2 - countLinks(LinkPool::isUsable));
         }
-        if (nowMillis >= nextHomeMillis) {
-            openLink(homeIndex, nowMillis);
-        } else {
-            openNextLink(nowMillis);
-        }
-        return nowMillis + OUTAGE_HANDSHAKE_MILLIS;
-    }
-
-    private void meetDemand(Demand demand, long targetCount, long timeoutMillis, long nowMillis) {
-        int missingCount = demand == Demand.CAPACITY ? MAX_CONNECTING_COUNT : 2 - countLinks(LinkPool::isUsable);
-        if (demand != Demand.CAPACITY && countLinks(link -> link.window.isRefusing()) >= MAX_REFUSING_COUNT) {
-            missingCount = 0;
-        }
-        int connectingCount = countConnecting(timeoutMillis, nowMillis);
-        missingCount = demand == Demand.FIRST_LINK && connectingCount > 0 ? 0 : missingCount - connectingCount;
         if (missingCount > 0 && links.size() < targetCount) {
             for (; missingCount > 0 && links.size() < targetCount; missingCount--) {
                 openNextLink(nowMillis);
             }
+            postponeMaintenance(nowMillis);
         } else if (demand == Demand.REPLACEMENT && nowMillis >= nextReplacementMillis) {
             nextReplacementMillis = nowMillis + drawReplacementDelay(0);
             openNextLink(nowMillis);
@@ -321,6 +329,17 @@ final class LinkPool {
                         });
             }
         }
+    }
+
+    /** Cold validators finish few handshakes per second, so those go first to the gateways with the most envelopes. */
+    private int computeHandshakeAllowance(long nowMillis) {
+        long hedgeMillis = maxHandshakeCount > 1 ? BACKLOG_HANDSHAKE_HEDGE_MILLIS : HANDSHAKE_HEDGE_MILLIS;
+        int attemptCount = Math.max(1, countConnecting(Long.MAX_VALUE, nowMillis) / maxHandshakeCount);
+        return maxHandshakeCount - countConnecting(hedgeMillis * attemptCount, nowMillis);
+    }
+
+    private void postponeMaintenance(long nowMillis) {
+        nextMaintenanceMillis = Math.max(nextMaintenanceMillis, nowMillis + drawInterval(MAINTENANCE_INTERVAL_MILLIS));
     }
 
     private void changeOneLink(long targetCount, boolean isBusy, long nowMillis) {
@@ -384,7 +403,7 @@ final class LinkPool {
         // The call authenticates the connection and measures the round trip.
         link.requestStatus(nowMillis);
         links.add(link);
-        lastOpenMillis = nowMillis;
+
         if (validatorIndex == homeIndex) {
             nextHomeMillis = Long.MAX_VALUE;
         }
@@ -401,7 +420,7 @@ final class LinkPool {
         return link.isReady() && !link.isAwaitingStatus() && !link.window.isRefusing();
     }
 
-    private int countLinks(Predicate<Link> filter) {
+    int countLinks(Predicate<Link> filter) {
         return (int) links.stream().filter(filter).count();
     }
 

@@ -24,6 +24,7 @@ final class LinkSelector {
 
     private final LinkPool pool;
     private final ClusterTiming timing;
+    private final OpenEnvelopes envelopes;
     private final RandomGenerator random;
     private final boolean isOrdered;
     /** While searching, the links that take turns; the first is next. */
@@ -47,7 +48,9 @@ final class LinkSelector {
     private long searchEndMillis = ClusterTiming.DISTANT_PAST;
     private long failoverCount;
 
-    LinkSelector(LinkPool pool, ClusterTiming timing, RandomGenerator random, boolean isOrdered) {
+    LinkSelector(
+            LinkPool pool, ClusterTiming timing, OpenEnvelopes envelopes, RandomGenerator random, boolean isOrdered) {
+        this.envelopes = envelopes;
         this.pool = pool;
         this.timing = timing;
         this.random = random;
@@ -249,7 +252,17 @@ final class LinkSelector {
 
     /** A link that has not recently included an envelope gets only a few, so a busy gateway tries many links at once. */
     private boolean isWithinRiskLimit(Link link, long nowMillis) {
-        return isOrdered || link.window.isNearlyEmpty() || isProven(link, nowMillis);
+        return isOrdered
+                || link.window.isNearlyEmpty()
+                || isProven(link, nowMillis)
+                || isWithinBacklogShare(link, nowMillis);
+    }
+
+    /** After a disruption, waiting for proofs costs more than a loss would, so a link gets up to twice an equal share. */
+    private boolean isWithinBacklogShare(Link link, long nowMillis) {
+        return timing.isRecovering(nowMillis)
+                && !timing.isClusterFull()
+                && link.window.getInFlightBytes() * pool.countLinks(Link::isReady) < 2 * envelopes.getSizeBytes();
     }
 
     private static boolean isNearer(Link link, Link other) {

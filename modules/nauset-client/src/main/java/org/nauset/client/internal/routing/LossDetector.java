@@ -17,6 +17,9 @@ final class LossDetector {
 
     private static final int MAX_DELAY_COUNT = 3;
 
+    /** An honest validator refuses an envelope within this time. */
+    private static final long REFUSAL_DELAY_MILLIS = 100;
+
     private final LinkPool pool;
     private final LinkSelector selector;
     private final OpenEnvelopes envelopes;
@@ -85,6 +88,10 @@ final class LossDetector {
 
     /** Updates the link's state, and queues the envelopes to resend. */
     void checkLink(Link link, long nowMillis) {
+        EnvelopeCopy oldest = link.findOldestCopy();
+        if (oldest != null && nowMillis - oldest.sentMillis > link.getRoundTripMillis() + REFUSAL_DELAY_MILLIS) {
+            link.window.recordAcceptance();
+        }
         if (nowMillis >= computeStreamDeadlineMillis(link)) {
             markFaulty(link, nowMillis);
         }

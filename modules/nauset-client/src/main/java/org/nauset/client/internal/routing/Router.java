@@ -54,6 +54,7 @@ public final class Router {
     private final ClusterTiming timing;
     private final OpenEnvelopes envelopes = new OpenEnvelopes();
     private final SlidingCounter envelopesPerSecond = new SlidingCounter(4, 250);
+    private final SlidingCounter instructionsPerSecond = new SlidingCounter(4, 250);
     private final LinkPool pool;
     private final LinkSelector selector;
     private final LossDetector lossDetector;
@@ -81,7 +82,7 @@ public final class Router {
                 LinkListener::new,
                 this::handleClosedLink);
         congestion = new CongestionMonitor(timing, pool, ports.getRandom());
-        selector = new LinkSelector(pool, timing, ports.getRandom(), isOrdered);
+        selector = new LinkSelector(pool, timing, envelopes, ports.getRandom(), isOrdered);
         lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
     }
 
@@ -89,6 +90,7 @@ public final class Router {
     public void addEnvelope(Envelope signedEnvelope, boolean isResumed, long nowMillis) {
         envelopes.addEnvelope(signedEnvelope, isResumed, nowMillis);
         envelopesPerSecond.addCount(1, nowMillis);
+        instructionsPerSecond.addCount(signedEnvelope.getPayloads().size(), nowMillis);
     }
 
     /** @param receipt the receipt that the listener is handling, if it completes the envelope; otherwise null */
@@ -104,8 +106,12 @@ public final class Router {
         routed.copies.forEach(copy -> copy.link.advanceCopy(copy, EnvelopeCopy.State.RELEASED));
     }
 
-    /** Does everything that is due. Returns the time of the next step, or Long.MAX_VALUE if only an input needs one. */
-    public long runStep() {
+    /**
+     * Does everything that is due. Returns the time of the next step, or Long.MAX_VALUE if only an input needs one.
+     *
+     * @param heldCount the instructions that the owner will sign once a validator has answered
+     */
+    public long runStep(int heldCount) {
         long nowMillis = ports.getMillis();
         if (ports.getCommittee().epoch() != directory.getCommittee().epoch()) {
             directory = ports.getDirectory();
@@ -126,11 +132,13 @@ public final class Router {
                         / directory.getCommittee().parameters().maxUnitBytes();
         long dueMillis = pool.maintainLinks(
                 computeDemand(waitedMillis, silenceMillis),
-                envelopesPerSecond.getSum(nowMillis),
+                instructionsPerSecond.getSum(nowMillis),
+                envelopes.getCount() + heldCount,
                 openUnitCount,
                 timing.getTimeoutMillis(),
                 nowMillis);
-        if (silenceMillis >= timing.getTimeoutMillis() && !pool.expectsAnswer(timing.getTimeoutMillis(), nowMillis)) {
+        if ((silenceMillis >= timing.getTimeoutMillis() && !pool.expectsAnswer(timing.getTimeoutMillis(), nowMillis))
+                || pool.findNearest(Link::isReady) == null) {
             sendQueued(true, nowMillis);
         }
         sources.updateSources(selector.findPrimary(), nowMillis);
@@ -166,6 +174,11 @@ public final class Router {
         }
         return nowMillis
                 - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
+    }
+
+    /** True if connections have failed since the last receipt, and no longer do. */
+    public boolean isReconnecting(long nowMillis) {
+        return lastFailure != null && !pool.hasRecentFailure(nowMillis);
     }
 
     public CongestionMonitor getCongestion() {
@@ -236,6 +249,7 @@ public final class Router {
 
     private void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
         envelopes.sendCopy(envelope, link, nowMillis);
+
         if (link.isOnTrial
                 || ((selector.findPrimary() == null || getWaitedMillis(nowMillis) >= timing.getTimeoutMillis())
                         && !timing.hasRecentBlock(nowMillis))) {
@@ -260,10 +274,7 @@ public final class Router {
                     !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
             return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;
         }
-        if (!hasHadReadyLink) {
-            return LinkPool.Demand.FIRST_LINK;
-        }
-        return waitedMillis >= timeoutMillis ? LinkPool.Demand.FAILOVER : LinkPool.Demand.NONE;
+        return !hasHadReadyLink || waitedMillis >= timeoutMillis ? LinkPool.Demand.FAILOVER : LinkPool.Demand.NONE;
     }
 
     private void handleClosedLink(Link link) {
@@ -291,6 +302,9 @@ public final class Router {
         public void handleStatus(@Nullable GatewayStatus status) {
             long nowMillis = ports.getMillis();
             boolean isNew = link.getState() == Link.State.CONNECTING;
+            if (pool.findNearest(other -> other.getState() != Link.State.CONNECTING) == null) {
+                timing.recordDisruption(nowMillis);
+            }
             pool.recordStatus(link, nowMillis);
             if (isNew
                     && (!hasHadReadyLink
@@ -316,7 +330,7 @@ public final class Router {
                 ApiError error = result.getError();
                 isOverloaded = isOverloaded || error.getCode() == ErrorCode.OVERLOADED;
                 selector.recordRejection();
-                if (link.window.startPause(error.getRetryDelayMillis(), ports.getRandom(), nowMillis)) {
+                if (link.window.startPause(error, ports.getRandom(), nowMillis)) {
                     lastRejection = ClientException.createForValidator(link.validatorIndex, error);
                     lossDetector.recordRejection(copy, nowMillis);
                 }

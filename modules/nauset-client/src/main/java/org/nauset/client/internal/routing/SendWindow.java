@@ -1,6 +1,8 @@
 package org.nauset.client.internal.routing;
 
 import java.util.random.RandomGenerator;
+import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /** Limits the bytes in flight on one link. Refusals and backlog reports shrink it, and receipts widen it again. */
 final class SendWindow {
@@ -27,6 +29,9 @@ final class SendWindow {
     private long reductionMillis = ClusterTiming.DISTANT_PAST;
     /** The pauses since the validator last included an envelope. */
     private int pauseCount;
+
+    /** True if the last pause began with UNAVAILABLE, which says nothing about the validator's capacity. */
+    private boolean wasUnavailable;
 
     SendWindow(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -57,8 +62,19 @@ final class SendWindow {
         return pauseCount > 0;
     }
 
+    long getInFlightBytes() {
+        return inFlightBytes;
+    }
+
     long getPauseEndMillis() {
         return pauseEndMillis;
+    }
+
+    /** The validator has had time to refuse a copy, and has not. */
+    void recordAcceptance() {
+        if (wasUnavailable) {
+            pauseCount = 0;
+        }
     }
 
     void recordInclusion(int sizeBytes, long sentMillis) {
@@ -84,13 +100,14 @@ final class SendWindow {
     }
 
     /** Returns false if the link is paused already. */
-    boolean startPause(long retryDelayMillis, RandomGenerator random, long nowMillis) {
+    boolean startPause(ApiError error, RandomGenerator random, long nowMillis) {
         if (nowMillis < pauseEndMillis) {
             return false;
         }
+        wasUnavailable = error.getCode() == ErrorCode.UNAVAILABLE;
         refusalFloorBytes = 1 + Math.max(isRefusing() ? 0 : smallBytes, inFlightBytes) / 4;
-        long pauseMillis =
-                Backoff.drawDelay(Math.max(MIN_PAUSE_MILLIS, retryDelayMillis), pauseCount++, MAX_PAUSE_MILLIS, random);
+        long pauseMillis = Backoff.drawDelay(
+                Math.max(MIN_PAUSE_MILLIS, error.getRetryDelayMillis()), pauseCount++, MAX_PAUSE_MILLIS, random);
         // Jitter does not extend the longest pause, which a gateway with one link adds to the end of an outage.
         pauseEndMillis = nowMillis + Math.min(MAX_PAUSE_MILLIS, pauseMillis);
         return true;

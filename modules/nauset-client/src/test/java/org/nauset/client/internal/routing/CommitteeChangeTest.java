@@ -25,7 +25,7 @@ final class CommitteeChangeTest {
     void maintainLinks() {
         for (long endMillis = ports.getMillis() + SETTLING_MILLIS; ports.getMillis() < endMillis; ) {
             ports.runUntil(
-                    Math.min(endMillis, pool.maintainLinks(LinkPool.Demand.NONE, 0, 0, 1000, ports.getMillis())));
+                    Math.min(endMillis, pool.maintainLinks(LinkPool.Demand.NONE, 0, 0, 0, 1000, ports.getMillis())));
         }
     }
 

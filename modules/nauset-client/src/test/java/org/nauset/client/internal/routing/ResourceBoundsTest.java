@@ -45,9 +45,10 @@ class ResourceBoundsTest {
     }
 
     /** An idle gateway has no event, so only the pool's own timer calls it. */
-    private void maintainLinks(LinkPool pool, long envelopesPerSecond, long endMillis) {
+    private void maintainLinks(LinkPool pool, long instructionsPerSecond, long endMillis) {
         while (ports.getMillis() < endMillis) {
-            long dueMillis = pool.maintainLinks(LinkPool.Demand.NONE, envelopesPerSecond, 0, 1000, ports.getMillis());
+            long dueMillis =
+                    pool.maintainLinks(LinkPool.Demand.NONE, instructionsPerSecond, 0, 0, 1000, ports.getMillis());
             ports.runUntil(Math.min(dueMillis, endMillis));
         }
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nauset.protocol.api.ApiErrors;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /** The window of a small cluster is thousands of envelopes, far more than a full validator accepts. */
 class SendWindowRefusalTest {
@@ -30,7 +32,8 @@ class SendWindowRefusalTest {
         for (; window.hasRoom(nowMillis); sentCount++) {
             window.addInFlight(ENVELOPE_BYTES);
         }
-        window.startPause(3_600_000, new SplittableRandom(nowMillis), nowMillis);
+        window.startPause(
+                ApiErrors.createError(ErrorCode.OVERLOADED, "", 3_600_000), new SplittableRandom(nowMillis), nowMillis);
         window.addInFlight(-sentCount * ENVELOPE_BYTES);
         window.reduceLimit(true, nowMillis);
         assertThat(window.hasRoom(nowMillis + 999)).isFalse();

@@ -184,7 +184,7 @@ public final class ConsensusCore implements EpochCore {
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
-        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports);
+        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, this::isFaulty);
         synchronizer = new Synchronizer(
                 context,
                 chain,

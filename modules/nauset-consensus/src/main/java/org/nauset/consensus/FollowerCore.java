@@ -65,7 +65,7 @@ public final class FollowerCore implements EpochCore {
         signing = new SigningState(ports.store());
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
-        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports);
+        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, _ -> false);
         synchronizer = new Synchronizer(
                 context,
                 chain,

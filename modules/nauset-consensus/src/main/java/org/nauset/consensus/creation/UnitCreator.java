@@ -37,6 +37,9 @@ public final class UnitCreator {
     private static final long INTERVAL_PER_HEIGHT_MILLIS = 50;
     private static final long MAX_LAG_INTERVAL_MILLIS = 300;
 
+    /** Half of the time after which health checks, also those of peers, miss a checkpoint or a unit. */
+    private static final long MAX_IDLE_INTERVAL_MILLIS = 2500;
+
     /** How soon to ask the parent selector again when it waits. */
     private static final long PARENT_POLL_MILLIS = 5;
 
@@ -96,7 +99,7 @@ public final class UnitCreator {
         CoreSettings settings = context.settings();
         long dueMillis = createdMillis
                 + (isIdle()
-                        ? settings.idleRoundIntervalMillis()
+                        ? Math.min(settings.idleRoundIntervalMillis(), MAX_IDLE_INTERVAL_MILLIS)
                         : Math.max(load.getRoundIntervalMillis(), computeLagIntervalMillis(uncertifiedCount)));
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;

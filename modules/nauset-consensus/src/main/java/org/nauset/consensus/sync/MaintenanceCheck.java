@@ -3,6 +3,7 @@ package org.nauset.consensus.sync;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
@@ -24,6 +25,9 @@ public final class MaintenanceCheck {
     private final UnitGraph graph;
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
+    /** True for a peer that is proven faulty. Rounds that need its units take seconds. */
+    private final IntPredicate isFaulty;
+
     private final long[] newestRounds;
     /** By validator, until when it counts as signing. */
     private final long[] signingUntilMillis;
@@ -36,11 +40,17 @@ public final class MaintenanceCheck {
     private long sampledHeight = reportableHeight;
     private long nextSampleMillis = Long.MIN_VALUE;
 
-    public MaintenanceCheck(CoreContext context, UnitGraph graph, PeerHeights peerHeights, HistoryReports reports) {
+    public MaintenanceCheck(
+            CoreContext context,
+            UnitGraph graph,
+            PeerHeights peerHeights,
+            HistoryReports reports,
+            IntPredicate isFaulty) {
         this.context = context;
         this.graph = graph;
         this.peerHeights = peerHeights;
         this.reports = reports;
+        this.isFaulty = isFaulty;
         newestRounds = new long[context.getValidatorCount()];
         signingUntilMillis = new long[context.getValidatorCount()];
         Arrays.fill(signingUntilMillis, Long.MIN_VALUE);
@@ -93,6 +103,7 @@ public final class MaintenanceCheck {
     private @Nullable String findRestartObstacle(long clusterRound) {
         List<Integer> inactivePeers = streamPeers()
                 .filter(peer -> !isConnected(peer)
+                        || isFaulty.test(peer)
                         || context.getNowMillis() >= signingUntilMillis[peer]
                         || newestRounds[peer] < clusterRound - MAX_SIGNER_LAG_ROUNDS)
                 .boxed()
@@ -102,7 +113,7 @@ public final class MaintenanceCheck {
         return signerCount >= quorumSize
                 ? null
                 : "signingPeerCount=" + signerCount + "; expected at least quorumSize=" + quorumSize + ". Peers "
-                        + inactivePeers + " are muted, disconnected or not seen to sign";
+                        + inactivePeers + " are proven faulty, disconnected or not seen to sign";
     }
 
     private @Nullable String findHistoryObstacle() {

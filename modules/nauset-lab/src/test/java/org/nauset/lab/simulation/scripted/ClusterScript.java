@@ -18,6 +18,7 @@ final class ClusterScript {
     int spareCount;
 
     int gatewayCount = 1;
+    int idleRoundIntervalMillis = 50;
     int gcDepth = 100;
     int snapshotInterval = 200;
     int maxPayloadBytes = 1024;

@@ -85,6 +85,17 @@ class MaintenanceTest {
     }
 
     @Test
+    void longestIdleIntervalKeepsCheckpointsRecentAndPeersSigning() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.idleRoundIntervalMillis = 5000);
+
+        for (int sampleIndex = 0; sampleIndex < 2000; sampleIndex++) {
+            cluster.runFor(5);
+            assertThat(cluster.getStatus(0).millisSinceCheckpoint()).isLessThan(3000);
+            assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
+        }
+    }
+
+    @Test
     void mutedPeerIsNoSigner() {
         ScriptedCluster cluster = new ScriptedCluster(script ->
                 script.lies = List.of(Fault.createLie(2, Fault.NO_END_SECONDS, FaultAction.FORK, List.of(3), 2)));

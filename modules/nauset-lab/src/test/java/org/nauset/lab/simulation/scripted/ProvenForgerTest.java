@@ -34,6 +34,11 @@ class ProvenForgerTest {
     }
 
     @Test
+    void forgerDoesNotMakeARestartSafe() {
+        assertThat(cluster.getStatus(0).maintenance().restartObstacle()).contains("Peers [3]");
+    }
+
+    @Test
     void orderingContinuesWhenEveryQuorumNeedsTheForger() {
         cluster.stopValidator(0);
         cluster.submitEnvelope(1, cluster.signInstructions(200, "pay"));

@@ -80,7 +80,7 @@ final class ScriptedCluster {
                 index -> new ValidatorOptions(
                         CoreSettings.createDefaults(index, 0)
                                 .withTuning(script.tuning)
-                                .withRoundIntervals(50, 50),
+                                .withRoundIntervals(50, script.idleRoundIntervalMillis),
                         script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
                         script.timingsByValidator.getOrDefault(index, script.timing),
                         (admitted, selected) -> admitted.isEmpty()

@@ -4,10 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
@@ -48,7 +50,7 @@ public final class Archive {
     private final LongRanges requiredHeights;
     private final IntegrityTracker integrity;
     private final Scrubber scrubber;
-    private final ReadRateLimiter checkRateLimiter;
+    private final TokenBucket checkRateLimiter;
     private final TimedReads timedReads;
     private final MaintenanceLoop loop;
 
@@ -75,7 +77,7 @@ public final class Archive {
         requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
         integrity = new IntegrityTracker(files.getDisk());
         scrubber = new Scrubber(context, integrity, progress.archiveScrubHeight());
-        checkRateLimiter = new ReadRateLimiter(context);
+        checkRateLimiter = context.createReadTimeBucket();
         timedReads = new TimedReads(tasks.getArchiveReadExecutor());
         loop = new MaintenanceLoop(context, files.getDisk(), tasks::submitArchive, this::runStep);
         isExpected = progress.expectsArchive();
@@ -225,7 +227,7 @@ public final class Archive {
         long lastHeight =
                 requestedHeight == 0 ? 0 : Math.min(requestedHeight + CHECK_AHEAD_BLOCK_COUNT, context.tipHeight);
         LongRanges heights = current.supply().getDataHeights().intersect(requiredHeights);
-        long stepMillis = context.nowMillis;
+        long stepNanos = context.getNowNanos();
         long excessBytes = data.getUsedBytes() - context.settings.retentionBytes();
         long bytesPerSecond = Math.max(MIN_CHECK_BYTES_PER_SECOND, excessBytes / EXCESS_CHECK_SECONDS);
         for (int checkCount = 0; checkCount < MAX_CHECKS_PER_STEP; checkCount++) {
@@ -235,14 +237,15 @@ public final class Archive {
                 return false;
             }
             checkedHeight = height - 1;
-            if (!checkRateLimiter.allowsRead(stepMillis)) {
+            if (!checkRateLimiter.hasTokens(stepNanos)) {
                 return false;
             }
             BlockTier.CheckedBlock block = current.files().getTier().checkBlock(height);
             if (block == null) {
                 return false;
             }
-            checkRateLimiter.chargeBytes(block.sizeBytes(), bytesPerSecond);
+            checkRateLimiter.consumeTokens(
+                    TimeUnit.SECONDS.toMicros(block.sizeBytes()) / bytesPerSecond, context.getNowNanos());
             checkedHeight = height;
             if (current.files().getFileNumber(height + 1) != current.files().getFileNumber(height)) {
                 files.evictDataFile(current.files().getFileNumber(height));

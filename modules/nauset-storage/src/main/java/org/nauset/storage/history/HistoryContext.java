@@ -1,6 +1,8 @@
 package org.nauset.storage.history;
 
+import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.storage.StoreSettings;
 
 /** What the background work shares. The consensus thread sets the values, and any thread reads them. */
@@ -18,5 +20,17 @@ final class HistoryContext {
 
     HistoryContext(StoreSettings settings) {
         this.settings = settings;
+    }
+
+    long getNowNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+    }
+
+    /**
+     * Spreads background reads over maintenance ticks, because a burst delays the log's fsync on the same device. A token is
+     * one microsecond of reading at the caller's rate, and a burst lasts 200 ms.
+     */
+    TokenBucket createReadTimeBucket() {
+        return new TokenBucket(1_000_000, 200_000, getNowNanos());
     }
 }

@@ -2,7 +2,9 @@ package org.nauset.storage.history;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.rate.TokenBucket;
 
 /**
  * Checks every stored block against its checksums at a bounded rate. A pass runs from the newest height down, so it ends
@@ -17,7 +19,7 @@ final class Scrubber {
 
     private final HistoryContext context;
     private final IntegrityTracker integrity;
-    private final ReadRateLimiter rateLimiter;
+    private final TokenBucket rateLimiter;
 
     /** By tier, the file whose blocks are being checked. */
     private final Map<BlockTier, Long> currentFiles = new HashMap<>();
@@ -29,7 +31,7 @@ final class Scrubber {
         this.context = context;
         this.integrity = integrity;
         this.scrubbedHeight = scrubbedHeight;
-        rateLimiter = new ReadRateLimiter(context);
+        rateLimiter = context.createReadTimeBucket();
     }
 
     /** The height that was checked last, or 0 between passes. */
@@ -39,19 +41,19 @@ final class Scrubber {
 
     void runStep(BlockTiers tiers) {
         currentFiles.keySet().retainAll(tiers.listTiers());
-        long stepMillis = context.nowMillis;
+        long stepNanos = context.getNowNanos();
         if (!hasStarted) {
             hasStarted = true;
-            rateLimiter.pauseReads(context.settings.scrubPauseMillis());
+            pauseReads(context.settings.scrubPauseMillis());
         }
-        while (rateLimiter.allowsRead(stepMillis)) {
+        while (rateLimiter.hasTokens(stepNanos)) {
             LongRanges heights = tiers.getHeights();
             scrubbedHeight =
                     Math.max(0, scrubbedHeight == 0 ? heights.getLast() : heights.findPrevious(scrubbedHeight - 1));
             if (scrubbedHeight == 0) {
                 tiers.listTiers().forEach(this::finishFile);
                 integrity.recordScrubPass();
-                rateLimiter.pauseReads(context.settings.scrubPauseMillis());
+                pauseReads(context.settings.scrubPauseMillis());
             } else {
                 tiers.listTiers().forEach(this::checkBlock);
             }
@@ -68,7 +70,7 @@ final class Scrubber {
             finishFile(tier);
             currentFiles.put(tier, block.fileNumber());
         } else if (tier.getReadErrors().getUnreadableHeights().contains(scrubbedHeight)) {
-            rateLimiter.pauseReads(READ_ERROR_PAUSE_MILLIS);
+            pauseReads(READ_ERROR_PAUSE_MILLIS);
         }
     }
 
@@ -79,8 +81,15 @@ final class Scrubber {
         }
     }
 
+    private void pauseReads(long pauseMillis) {
+        rateLimiter.drainUntil(context.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+    }
+
     private void chargeBytes(long byteCount) {
         integrity.recordScrubbedBytes(byteCount);
-        rateLimiter.chargeBytes(Math.max(byteCount, MIN_BLOCK_COST_BYTES), context.settings.scrubBytesPerSecond());
+        rateLimiter.consumeTokens(
+                TimeUnit.SECONDS.toMicros(Math.max(byteCount, MIN_BLOCK_COST_BYTES))
+                        / context.settings.scrubBytesPerSecond(),
+                context.getNowNanos());
     }
 }

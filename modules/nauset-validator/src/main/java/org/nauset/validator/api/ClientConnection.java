@@ -19,10 +19,10 @@ import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.validator.api.fairness.Account;
 import org.nauset.validator.api.fairness.FairExecutor;
 import org.nauset.validator.api.fairness.SharedResource.Allocation;
-import org.nauset.validator.peer.TokenBucket;
 
 /**
  * One TCP connection, which is accepted, then registered with an event loop, then authenticated. Until its registration

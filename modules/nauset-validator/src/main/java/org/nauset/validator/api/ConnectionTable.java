@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.validator.api.fairness.FairExecutor;
-import org.nauset.validator.peer.TokenBucket;
 
 /**
  * Tracks client connections from their acceptance, because gRPC exposes neither their channels nor a limit on them. It

@@ -1,5 +1,7 @@
 package org.nauset.validator.peer;
 
+import org.nauset.protocol.rate.TokenBucket;
+
 /** The limits of a lane and the state that its links share. */
 record LaneResources(
         Lane lane, LaneLimits limits, SendBudget sendBudget, TokenBucket surplusFrames, TokenBucket surplusBytes) {

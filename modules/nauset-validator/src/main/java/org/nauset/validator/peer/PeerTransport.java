@@ -23,6 +23,7 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.MemberNetwork;
 import org.nauset.consensus.port.PeerSet;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.rate.TokenBucket;
 
 /**
  * The links to all other validators, by member index. The {@link MemberNetwork} methods, flushFrames and pollInputs belong to the consensus

@@ -1,5 +1,7 @@
 package org.nauset.validator.peer;
 
+import org.nauset.protocol.rate.TokenBucket;
+
 /**
  * One peer's guaranteed rate, plus a surplus that all peers share. An honest peer's steady traffic fits the guaranteed
  * rate, so flooding peers can take only the surplus from it, which otherwise speeds up fetching.

@@ -18,6 +18,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.rate.TokenBucket;
 
 class FramingTest {
     private static final int CHUNK_BYTES = 320 << 10;

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
-import org.nauset.validator.peer.TokenBucket;
+import org.nauset.protocol.rate.TokenBucket;
 
 /** A rate of CPU time that several {@link FairExecutor}s share. Thread-safe. */
 public final class CpuBudget {

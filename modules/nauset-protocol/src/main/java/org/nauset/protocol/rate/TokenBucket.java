@@ -1,6 +1,6 @@
-package org.nauset.validator.peer;
+package org.nauset.protocol.rate;
 
-/** A rate limit with a burst allowance. Thread-safe. Times are values of System.nanoTime. */
+/** A rate limit with a burst allowance. Thread-safe. Times are nanoseconds of one monotonic clock. */
 public final class TokenBucket {
     private final double nanosPerToken;
     private final long burstNanos;
@@ -28,6 +28,16 @@ public final class TokenBucket {
     public synchronized long consumeTokens(long tokenCount, long nowNanos) {
         zeroBalanceNanos = computeZeroBalanceNanos(tokenCount, nowNanos);
         return Math.max(0, zeroBalanceNanos - nowNanos);
+    }
+
+    public synchronized boolean hasTokens(long nowNanos) {
+        zeroBalanceNanos = computeZeroBalanceNanos(0, nowNanos);
+        return zeroBalanceNanos - nowNanos < 0;
+    }
+
+    /** Lowers the balance, so that it is not positive before endNanos. */
+    public synchronized void drainUntil(long endNanos) {
+        zeroBalanceNanos += Math.max(0, endNanos - zeroBalanceNanos);
     }
 
     private long computeZeroBalanceNanos(long tokenCount, long nowNanos) {

@@ -42,3 +42,6 @@ p99 in ms from `./nauset-lab simulate --profile global --validators 22 --seconds
 | `--frozen 8 --frozen-seconds 5 --fault-at-seconds 5` | 5,906 | 5,771 |
 
 The further empty unit for [slow links](slow-links.md) is gone; `SlowLinkTest` passes with its limits unchanged.
+
+The failing run then passed at a load average of 103 on 32 cores, with 53,762 receipts dated at most 930 ms early. The first rule passed 200 random
+seeds with the new check too, so only the scripted test is known to find this defect.

@@ -111,6 +111,11 @@ final class StoredBlocks implements BlockArchive {
     }
 
     @Override
+    public boolean hasUnreadableBlocks() {
+        return history.hasUnreadableBlocks();
+    }
+
+    @Override
     public long getFirstRetainedHeight() {
         return history.getRetained().firstHeight();
     }

@@ -1,6 +1,7 @@
 package org.nauset.client.reader;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -10,7 +11,9 @@ import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.reader.internal.ReaderDriver;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Reads verified entries in position order, without gaps or repeats. It changes validator when one fails, lies or lags,
@@ -20,6 +23,8 @@ import org.nauset.protocol.encoding.ByteReader;
 public final class EntryReader implements AutoCloseable {
     private final ReaderDriver driver;
     private long nextPosition;
+    private long watermarkMillis;
+    private boolean hasTimedOut;
 
     private EntryReader(
             ClientContext context, Credentials credentials, long fromPosition, @Nullable Integer pinnedIndex) {
@@ -57,7 +62,9 @@ public final class EntryReader implements AutoCloseable {
         CallbackGuard.checkMayBlock("EntryReader.readBlock");
         try {
             EntryBlock block = driver.takeBlock(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+            hasTimedOut = block == null;
             if (block != null) {
+                watermarkMillis = block.checkpoint().header().timestampMillis();
                 nextPosition = block.checkpoint().header().getEndPosition();
             }
             return block;
@@ -72,9 +79,29 @@ public final class EntryReader implements AutoCloseable {
         return nextPosition;
     }
 
-    /** The most recent failure since the last block, which explains a timeout; null if the cluster is only idle. */
+    /**
+     * A verified block time that no later entry of this reader precedes, so a cycle that ends by then is complete. It also
+     * advances while the cluster is idle. It never decreases, and is the epoch until the first read has reached a validator.
+     */
+    public Instant getWatermark() {
+        BlockHeader newest = driver.getNewestHeader();
+        if (newest != null && newest.getEndPosition() <= nextPosition) {
+            watermarkMillis = Math.max(watermarkMillis, newest.timestampMillis());
+        }
+        return Instant.ofEpochMilli(watermarkMillis);
+    }
+
+    /** The most recent failure since the last block, or else why a read has timed out; null if the cluster is only idle. */
     public @Nullable ClientException getLastError() {
-        return driver.getLastError();
+        ClientException error = driver.getLastError();
+        if (error != null || !hasTimedOut || driver.isUpToDate()) {
+            return error;
+        }
+        ReaderStatistics statistics = getStatistics();
+        return new ClientException(
+                ErrorCode.UNAVAILABLE,
+                "no source has answered for position=" + nextPosition + " yet: certifiedPosition="
+                        + statistics.certifiedPosition() + ", connectionCount=" + statistics.connectionCount());
     }
 
     public ReaderStatistics getStatistics() {

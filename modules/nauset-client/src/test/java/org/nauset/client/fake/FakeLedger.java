@@ -43,6 +43,8 @@ public final class FakeLedger {
     private record Queued(Envelope envelope, long dueNanos, Consumer<ErrorCode> resultHandler) {}
 
     private long blockTimestampMillis;
+    public volatile boolean certifiesEmptyBlocks;
+
     private final SigningContext context;
     private final SigningKey checkpointKey;
     private final Map<Digest, ClientState> clients = new HashMap<>();
@@ -84,7 +86,7 @@ public final class FakeLedger {
                 .toList();
         queue.removeAll(new HashSet<>(due));
         due.forEach(queued -> queued.resultHandler().accept(applyEnvelope(queued.envelope())));
-        if (entries.size() == firstPosition) {
+        if (entries.size() == firstPosition && !certifiesEmptyBlocks) {
             return false;
         }
         List<Entry> added = List.copyOf(entries.subList(firstPosition, entries.size()));

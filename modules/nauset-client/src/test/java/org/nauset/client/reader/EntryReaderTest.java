@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +74,32 @@ class EntryReaderTest {
         try (EntryReader reader = EntryReader.openPinned(cluster.getContext(), cluster.getReaderCredentials(), 0, 2)) {
             assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
                     .hasMessageContaining("validatorIndex=2: invalid reply");
+        }
+    }
+
+    @Test
+    void watermarkAdvancesWhileIdleButNeverPassesAnUnreadEntry() {
+        Instant cutOff = Instant.now().plusMillis(1);
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+        try (EntryReader stalled = EntryReader.openPinned(cluster.getContext(), cluster.getReaderCredentials(), 19, 0);
+                EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            readEntries(reader, 20);
+            FakeCluster.waitUntil(() -> reader.getWatermark().isAfter(cutOff));
+
+            assertThat(stalled.readBlock(Duration.ZERO)).isNull();
+            FakeCluster.waitUntil(() -> stalled.getStatistics().certifiedPosition() == 20);
+            assertThat(stalled.getWatermark()).isEqualTo(Instant.EPOCH);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENT", "WITHHOLD"})
+    void explainsATimeoutThatNoFailureHasCaused(Behavior behavior) {
+        cluster.getValidator(2).setBehavior(behavior);
+        try (EntryReader reader = EntryReader.openPinned(cluster.getContext(), cluster.getReaderCredentials(), 0, 2)) {
+            assertThat(reader.readBlock(Duration.ofMillis(100))).isNull();
+            assertThat(reader.getLastError()).hasMessageStartingWith("UNAVAILABLE");
         }
     }
 

@@ -55,6 +55,13 @@ public final class ClientRegistry {
         return recordsById.get(id);
     }
 
+    public List<Digest> listClientIds(int memberIndex) {
+        return recordsById.values().stream()
+                .filter(client -> client.getIdentity().memberIndex() == memberIndex)
+                .map(ClientRecord::getId)
+                .toList();
+    }
+
     /** A lower bound on the client's certified entries. It is exact unless one of its entries awaits a checkpoint. */
     public long getMinCertifiedEntryCount(Digest id) {
         ClientRecord client = recordsById.get(id);

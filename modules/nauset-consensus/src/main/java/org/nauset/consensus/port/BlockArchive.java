@@ -44,6 +44,9 @@ public interface BlockArchive {
      */
     long findMissingHeight(long fromHeight);
 
+    /** Whether a miss may be due to a read error, or to an archive that is hung or unavailable. Does not block. */
+    boolean hasUnreadableBlocks();
+
     /** 1 unless the oldest blocks are neither stored nor expected from backfill. Does not block. */
     long getFirstRetainedHeight();
 

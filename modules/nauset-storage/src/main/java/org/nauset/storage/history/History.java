@@ -116,6 +116,13 @@ public final class History {
         return data.getTiers().appendTiers(getArchiveTiers());
     }
 
+    public boolean hasUnreadableBlocks() {
+        BlockTiers tiers = getTiers();
+        return (archive != null && getArchiveTiers().listTiers().isEmpty())
+                || tiers.hasFailedLookup()
+                || !tiers.getHeights().containsAll(tiers.getCoverage().heights());
+    }
+
     public LongRanges getDataHeights() {
         return data.getTiers().getHeights();
     }

@@ -31,6 +31,8 @@ final class AccessInterceptor implements ServerInterceptor {
             new AccessRule(EnumSet.of(CallerRole.GATEWAY), true, true, ResourceKind.QUERIES);
     private static final AccessRule STATUS_QUERY =
             new AccessRule(EnumSet.allOf(CallerRole.class), false, false, ResourceKind.QUERIES);
+    private static final AccessRule HISTORY_QUERY =
+            new AccessRule(EnumSet.of(CallerRole.READER, CallerRole.MEMBER), false, true, ResourceKind.QUERIES);
     private static final Map<String, AccessRule> RULES_BY_METHOD = Map.ofEntries(
             Map.entry(
                     "Submit",
@@ -43,10 +45,10 @@ final class AccessInterceptor implements ServerInterceptor {
             Map.entry(
                     "ReadEntries",
                     new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
-            Map.entry(
-                    "GetGateway",
-                    new AccessRule(
-                            EnumSet.of(CallerRole.READER, CallerRole.MEMBER), false, true, ResourceKind.QUERIES)),
+            Map.entry("GetGateway", HISTORY_QUERY),
+            Map.entry("ListClients", HISTORY_QUERY),
+            Map.entry("FindReceipt", HISTORY_QUERY),
+            Map.entry("FindTime", HISTORY_QUERY),
             Map.entry("GetStatus", STATUS_QUERY),
             Map.entry("GetForkProofs", STATUS_QUERY),
             Map.entry("GetReconfiguration", STATUS_QUERY),

@@ -105,6 +105,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 .addService(ServerInterceptors.intercept(service, interceptors))
+                .addService(ServerInterceptors.intercept(new HistoryService(context, feed, executors), interceptors))
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)

@@ -38,6 +38,14 @@ final class ArchiveMiss {
                 .build();
     }
 
+    static ApiError createMissingError(BlockArchive archive, String description) {
+        return ServiceStatus.createUnavailableError(
+                archive.hasUnreadableBlocks()
+                        ? "this validator cannot read " + description
+                                + ": its archive or disk is not responding, or has a read error"
+                        : "this validator has not stored " + description + " yet");
+    }
+
     boolean hasExpired() {
         return getElapsedMillis() >= GRACE_PERIOD_MILLIS;
     }
@@ -63,8 +71,7 @@ final class ArchiveMiss {
         }
         long missingHeight = archive.findMissingHeight(1);
         if (missingHeight <= certifiedHeight) {
-            return ServiceStatus.createUnavailableError(
-                    "this validator has not stored the history from missingHeight=" + missingHeight + " yet");
+            return createMissingError(archive, "the history from missingHeight=" + missingHeight);
         }
         return missingHeight > decidedHeight && archive.getFirstRetainedPosition() > 0
                 ? createPrunedError(archive)

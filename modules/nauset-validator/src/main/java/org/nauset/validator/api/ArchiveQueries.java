@@ -32,12 +32,17 @@ final class ArchiveQueries {
                 : block.createReceipt((int) (position - block.getHeader().firstPosition()));
     }
 
-    static GatewayRegistration readRegistration(ApiContext context, Digest clientId) throws RefusalException {
+    static ClientState findClient(ApiContext context, Digest clientId) throws RefusalException {
         ClientState client = context.clients().findClient(clientId);
         if (client == null) {
             RefusalException.throwIfPresent(context.getStatus().findStalenessError());
             throw new RefusalException(ErrorCode.NOT_FOUND, "clientId=" + clientId + " is not registered");
         }
+        return client;
+    }
+
+    static GatewayRegistration readRegistration(ApiContext context, Digest clientId) throws RefusalException {
+        ClientState client = findClient(context, clientId);
         GatewayRegistration.Builder registration = GatewayRegistration.newBuilder()
                 .setIdentity(ApiMessages.toByteString(client.identity().encode()))
                 .setIsRevoked(client.isRevoked());

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.ledger.ClientRegistry;
@@ -32,6 +33,11 @@ public interface ClientDirectory {
             }
 
             @Override
+            public List<Digest> listClientIds(int memberIndex) {
+                return registry.listClientIds(memberIndex);
+            }
+
+            @Override
             public long getMinCertifiedEntryCount(Digest clientId) {
                 return registry.getMinCertifiedEntryCount(clientId);
             }
@@ -52,6 +58,8 @@ public interface ClientDirectory {
     /** Returns null if clientId was never registered. A registered client is never removed. */
     @Nullable
     ClientState findClient(Digest clientId);
+
+    List<Digest> listClientIds(int memberIndex);
 
     /** See {@link ClientRegistry#getMinCertifiedEntryCount}. */
     long getMinCertifiedEntryCount(Digest clientId);

@@ -94,8 +94,8 @@ final class EntryStream {
         if (block == null) {
             miss = miss == null ? new ArchiveMiss(context) : miss;
             if (miss.hasExpired()) {
-                throw new RefusalException(ServiceStatus.createUnavailableError(
-                        "this validator has not stored position=" + nextPosition + " yet"));
+                throw new RefusalException(
+                        ArchiveMiss.createMissingError(context.archive(), "position=" + nextPosition));
             }
             selectStep().scheduleRetry(miss);
         }

@@ -9,7 +9,6 @@ import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -88,7 +87,13 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     public void getReceipt(GetReceiptRequest request, StreamObserver<ReceiptBatch> observer) {
         ResponseStream<ReceiptBatch> responses = new ResponseStream<>(observer);
         if (checkCounter("sequence", request.getSequence(), responses)) {
-            new ReceiptQuery(context, executors.getArchiveExecutor(), feed, request.getSequence(), responses)
+            new ReceiptQuery(
+                            context,
+                            executors.getArchiveExecutor(),
+                            feed,
+                            responses.getSession().getClientId(),
+                            request.getSequence(),
+                            responses)
                     .startQuery();
         }
     }
@@ -126,14 +131,10 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getGateway(GetGatewayRequest request, StreamObserver<GatewayRegistration> observer) {
-        runQuery(executors.getArchiveExecutor(), observer, () -> {
-            if (request.getClientId().size() != Digest.SIZE_BYTES) {
-                throw new RefusalException(
-                        ErrorCode.MALFORMED,
-                        "clientIdBytes=" + request.getClientId().size() + "; expected " + Digest.SIZE_BYTES);
-            }
-            return ArchiveQueries.readRegistration(context, Digest.decode(ApiMessages.toBytes(request.getClientId())));
-        });
+        runQuery(
+                executors.getArchiveExecutor(),
+                observer,
+                () -> ArchiveQueries.readRegistration(context, HistoryService.decodeClientId(request.getClientId())));
     }
 
     @Override

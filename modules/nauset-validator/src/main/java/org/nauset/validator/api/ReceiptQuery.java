@@ -31,6 +31,7 @@ final class ReceiptQuery {
             ApiContext context,
             FairExecutor archiveExecutor,
             BlockFeed feed,
+            Digest gatewayId,
             long sequence,
             ResponseStream<ReceiptBatch> responses) {
         this.context = context;
@@ -38,7 +39,7 @@ final class ReceiptQuery {
         this.sequence = sequence;
         this.responses = responses;
         CallSession session = responses.getSession();
-        gatewayId = session.getClientId();
+        this.gatewayId = gatewayId;
         miss = new ArchiveMiss(context);
         memoryStep = new CallStep(context, session.connection().getCallExecutor(), responses, this::searchMemory);
         archiveStep = new CallStep(context, archiveExecutor, responses, this::searchArchive);

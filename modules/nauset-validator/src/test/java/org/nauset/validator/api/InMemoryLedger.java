@@ -39,6 +39,8 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     /** The number of each client's newest entries that await a checkpoint. */
     volatile long uncertifiedEntryCount;
 
+    volatile boolean hasUnreadableBlocks;
+    volatile long timestampMillis;
     volatile long height;
     volatile long nextPosition;
     private volatile long firstRetainedHeight = 1;
@@ -88,7 +90,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
                 (long) payloadBytes * entries.size(),
                 tree.getRoot(),
                 Digest.ZERO,
-                0,
+                timestampMillis,
                 Digest.ZERO,
                 0);
         height = header.height();
@@ -186,6 +188,18 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
             missingHeight++;
         }
         return missingHeight;
+    }
+
+    @Override
+    public boolean hasUnreadableBlocks() {
+        return hasUnreadableBlocks;
+    }
+
+    @Override
+    public List<Digest> listClientIds(int memberIndex) {
+        return clients.keySet().stream()
+                .filter(clientId -> getClient(clientId).identity().memberIndex() == memberIndex)
+                .toList();
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.nauset.client.reader.internal;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -23,6 +22,7 @@ import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.ReaderStatistics;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -41,7 +41,7 @@ public final class ReaderDriver implements AutoCloseable {
     private final ClientContext context;
     private final Credentials credentials;
     private final EventLoop eventLoop;
-    private final boolean isPinned;
+    private final @Nullable Integer pinnedIndex;
     private final long startNanos = System.nanoTime();
 
     // Only the event loop uses these fields.
@@ -59,6 +59,8 @@ public final class ReaderDriver implements AutoCloseable {
     private volatile @Nullable ClientException lastError;
     private volatile @Nullable RuntimeException closeReason;
     private volatile ReaderStatistics statistics;
+    private volatile boolean isUpToDate;
+    private volatile @Nullable BlockHeader newestHeader;
     private boolean isStarted;
 
     /** @param pinnedIndex the only validator to read from, or null */
@@ -67,17 +69,19 @@ public final class ReaderDriver implements AutoCloseable {
         this.context = context;
         this.credentials = credentials;
         eventLoop = context.selectEventLoop();
-        isPinned = pinnedIndex != null;
+        this.pinnedIndex = pinnedIndex;
         directory = context.getDirectory();
         errors = new ErrorTally(context::getCommittee);
-        selector = new SourceSelector(
-                pinnedIndex == null ? context.listValidators(credentials) : List.of(pinnedIndex),
-                isPinned ? 1 : countPreferred(),
-                directory.getCommittee().getFaultBound(),
-                fromPosition,
-                new Port(),
-                new SplittableRandom());
-        statistics = selector.createStatistics(0);
+        selector = pinnedIndex != null
+                ? SourceSelector.createPinned(fromPosition, new Port(), new SplittableRandom())
+                : new SourceSelector(
+                        context.listValidators(credentials),
+                        countPreferred(),
+                        directory.getCommittee().getFaultBound(),
+                        fromPosition,
+                        new Port(),
+                        new SplittableRandom());
+        statistics = selector.createStatistics(pinnedIndex, 0);
     }
 
     /** The first call connects. Returns null if no block arrives within timeoutNanos. */
@@ -109,6 +113,16 @@ public final class ReaderDriver implements AutoCloseable {
 
     public @Nullable ClientException getLastError() {
         return lastError;
+    }
+
+    /** Whether a responsive source has supplied every entry that is known to be final. */
+    public boolean isUpToDate() {
+        return isUpToDate;
+    }
+
+    /** The header of the newest verified checkpoint in a status, which may be that of an empty block. */
+    public @Nullable BlockHeader getNewestHeader() {
+        return newestHeader;
     }
 
     public ReaderStatistics getStatistics() {
@@ -153,10 +167,11 @@ public final class ReaderDriver implements AutoCloseable {
                 event.run();
                 updateValidators();
                 selector.advanceTime(getNowMillis());
-                if (selector.isUpToDate()) {
+                isUpToDate = selector.isUpToDate();
+                if (isUpToDate) {
                     lastError = null;
                 }
-                statistics = selector.createStatistics(getNowMillis());
+                statistics = selector.createStatistics(pinnedIndex, getNowMillis());
             } catch (RuntimeException exception) {
                 closeReader(exception);
             }
@@ -166,7 +181,7 @@ public final class ReaderDriver implements AutoCloseable {
     private void updateValidators() {
         ValidatorDirectory previous = directory;
         directory = context.getDirectory();
-        if (!isPinned && !directory.equals(previous)) {
+        if (pinnedIndex == null && !directory.equals(previous)) {
             selector.changeValidators(
                     context.listValidators(credentials),
                     countPreferred(),
@@ -187,72 +202,81 @@ public final class ReaderDriver implements AutoCloseable {
         }
     }
 
+    private int getValidatorIndex(int linkIndex) {
+        return pinnedIndex == null ? linkIndex : pinnedIndex;
+    }
+
     private long getNowMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
-    private void handleStatusReply(ValidatorConnection connection, CompletableFuture<ValidatorStatus> reply) {
-        int validatorIndex = connection.getValidatorIndex();
+    private void handleStatusReply(int linkIndex, CompletableFuture<ValidatorStatus> reply) {
         try {
             ValidatorStatus status = ClientException.joinCall(reply);
-            errors.recordAuthentication(validatorIndex);
+            errors.recordAuthentication(getValidatorIndex(linkIndex));
             if (status.getCheckpoint().isEmpty()) {
-                selector.handleStatus(validatorIndex, 0, getNowMillis());
+                selector.handleStatus(linkIndex, 0, getNowMillis());
             } else {
-                verifyStatus(connection, ApiMessages.decodeCheckpoint(status.getCheckpoint()));
+                verifyStatus(linkIndex, ApiMessages.decodeCheckpoint(status.getCheckpoint()));
             }
         } catch (ClientException error) {
-            if (selector.handleStatusFailure(validatorIndex, getNowMillis())) {
-                recordError(validatorIndex, error, false);
+            if (selector.handleStatusFailure(linkIndex, getNowMillis())) {
+                recordError(linkIndex, error, false);
             }
         } catch (MalformedException exception) {
-            handleInvalidReply(validatorIndex, exception);
+            handleInvalidReply(linkIndex, exception);
         }
     }
 
     /** Only a checkpoint above all known ones is worth a pairing check. */
-    private void verifyStatus(ValidatorConnection connection, Checkpoint checkpoint) {
-        int validatorIndex = connection.getValidatorIndex();
+    private void verifyStatus(int linkIndex, Checkpoint checkpoint) {
         long endPosition = checkpoint.header().getEndPosition();
-        CompletableFuture<Boolean> verdict = endPosition > selector.getCertifiedPosition()
+        CompletableFuture<Boolean> verdict = isNewest(checkpoint.header())
                 ? context.verifyCheckpoint(checkpoint)
                 : CompletableFuture.completedFuture(true);
-        runWhenDone(connection, verdict, () -> {
+        runWhenDone(linkIndex, verdict, () -> {
             if (verdict.join()) {
-                selector.handleStatus(validatorIndex, endPosition, getNowMillis());
+                if (isNewest(checkpoint.header())) {
+                    newestHeader = checkpoint.header();
+                }
+                selector.handleStatus(linkIndex, endPosition, getNowMillis());
             } else {
-                handleInvalidReply(validatorIndex, new MalformedException("the status has a forged checkpoint"));
+                handleInvalidReply(linkIndex, new MalformedException("the status has a forged checkpoint"));
             }
         });
     }
 
+    private boolean isNewest(BlockHeader header) {
+        BlockHeader newest = newestHeader;
+        return newest == null || header.height() > newest.height() || header.getEndPosition() > newest.getEndPosition();
+    }
+
     /** Skips handler if the connection has been closed meanwhile. */
-    private void runWhenDone(ValidatorConnection connection, CompletableFuture<?> future, Runnable handler) {
+    private void runWhenDone(int linkIndex, CompletableFuture<?> future, Runnable handler) {
+        ValidatorConnection connection = Objects.requireNonNull(connections.get(linkIndex));
         future.whenComplete((result, failure) -> scheduleEvent(() -> {
-            if (connection.equals(connections.get(connection.getValidatorIndex()))) {
+            if (connection.equals(connections.get(linkIndex))) {
                 handler.run();
             }
         }));
     }
 
-    private void handleInvalidReply(int validatorIndex, MalformedException cause) {
-        selector.handleFailure(validatorIndex, getNowMillis());
-        recordError(validatorIndex, ClientException.createForInvalidReply(validatorIndex, cause), true);
+    private void handleInvalidReply(int linkIndex, MalformedException cause) {
+        selector.handleFailure(linkIndex, getNowMillis());
+        recordError(linkIndex, ClientException.createForInvalidReply(getValidatorIndex(linkIndex), cause), true);
     }
 
-    private void handleStreamEnd(int validatorIndex, ClientException error) {
-        selector.handleFailure(validatorIndex, getNowMillis());
+    private void handleStreamEnd(int linkIndex, ClientException error) {
+        selector.handleFailure(linkIndex, getNowMillis());
         recordError(
-                validatorIndex,
-                error,
-                error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED);
+                linkIndex, error, error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED);
     }
 
-    private void recordError(int validatorIndex, ClientException error, boolean isConclusiveIfPinned) {
+    private void recordError(int linkIndex, ClientException error, boolean isConclusiveIfPinned) {
         LOGGER.debug("A reader's call failed: {}", error.getMessage());
         lastError = error;
-        errors.addError(validatorIndex, error);
-        ClientException conclusive = isPinned && isConclusiveIfPinned ? error : errors.findConclusiveError();
+        errors.addError(getValidatorIndex(linkIndex), error);
+        ClientException conclusive = pinnedIndex != null && isConclusiveIfPinned ? error : errors.findConclusiveError();
         if (conclusive != null) {
             conclusiveError.set(conclusive);
             errors.clear();
@@ -261,40 +285,40 @@ public final class ReaderDriver implements AutoCloseable {
 
     private final class Port implements ReaderPort {
         @Override
-        public void requestStatus(int validatorIndex) {
-            ValidatorConnection connection = getConnection(validatorIndex);
+        public void requestStatus(int linkIndex) {
+            ValidatorConnection connection = getConnection(linkIndex);
             CompletableFuture<ValidatorStatus> reply = connection.requestStatus(STATUS_TIMEOUT);
-            runWhenDone(connection, reply, () -> handleStatusReply(connection, reply));
+            runWhenDone(linkIndex, reply, () -> handleStatusReply(linkIndex, reply));
         }
 
         @Override
-        public void openStream(int validatorIndex, long fromPosition) {
+        public void openStream(int linkIndex, long fromPosition) {
             calls.put(
-                    validatorIndex,
+                    linkIndex,
                     new EntryCall(
                             context,
                             ReaderDriver.this::scheduleEvent,
-                            getConnection(validatorIndex),
+                            getConnection(linkIndex),
                             fromPosition,
-                            block -> selector.handleBlock(validatorIndex, block, getNowMillis()),
-                            error -> handleStreamEnd(validatorIndex, error),
-                            cause -> handleInvalidReply(validatorIndex, cause)));
+                            block -> selector.handleBlock(linkIndex, block, getNowMillis()),
+                            error -> handleStreamEnd(linkIndex, error),
+                            cause -> handleInvalidReply(linkIndex, cause)));
         }
 
         @Override
-        public void setStreamPaused(int validatorIndex, boolean isPaused) {
-            Objects.requireNonNull(calls.get(validatorIndex)).setPaused(isPaused);
+        public void setStreamPaused(int linkIndex, boolean isPaused) {
+            Objects.requireNonNull(calls.get(linkIndex)).setPaused(isPaused);
         }
 
         @Override
-        public void closeStream(int validatorIndex) {
-            Objects.requireNonNull(calls.remove(validatorIndex)).close();
+        public void closeStream(int linkIndex) {
+            Objects.requireNonNull(calls.remove(linkIndex)).close();
         }
 
         @Override
-        public void closeConnection(int validatorIndex) {
+        public void closeConnection(int linkIndex) {
             // A standby has no connection before its first status request.
-            ValidatorConnection connection = connections.remove(validatorIndex);
+            ValidatorConnection connection = connections.remove(linkIndex);
             if (connection != null) {
                 connection.close();
             }
@@ -308,9 +332,9 @@ public final class ReaderDriver implements AutoCloseable {
             blocks.add(block);
         }
 
-        private ValidatorConnection getConnection(int validatorIndex) {
+        private ValidatorConnection getConnection(int linkIndex) {
             return connections.computeIfAbsent(
-                    validatorIndex, index -> context.openConnection(credentials, index, eventLoop));
+                    linkIndex, index -> context.openConnection(credentials, getValidatorIndex(index), eventLoop));
         }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.ReaderStatistics;
@@ -72,6 +73,9 @@ final class SourceSelector {
     /** The entries in RANGE_BYTES, judged by the last block; 0 before the first. */
     private long rangeEntryCount;
 
+    /** The connections to the only validator, or 0 if the reader is not pinned. */
+    private int pinnedLinkCount;
+
     private int supplierIndex = -1;
     private long raceCount;
     private long failureCount;
@@ -90,6 +94,13 @@ final class SourceSelector {
         changeValidators(validators, preferredCount, faultBound, index -> false);
     }
 
+    /** For a reader of one validator. The indexes then number its connections, of which only 0 is permanent. */
+    static SourceSelector createPinned(long fromPosition, ReaderPort port, RandomGenerator random) {
+        SourceSelector selector = new SourceSelector(List.of(0), 1, 0, fromPosition, port, random);
+        selector.pinnedLinkCount = 1;
+        return selector;
+    }
+
     /** Applies a new epoch. Only the validators for which isUnchanged holds keep their connections. */
     void changeValidators(List<Integer> validators, int preferredCount, int faultBound, IntPredicate isUnchanged) {
         closeStreams(stream -> !isUnchanged.test(stream.link.validatorIndex));
@@ -99,6 +110,9 @@ final class SourceSelector {
     /** Makes every decision. Call it after each event, and several times per step. */
     void advanceTime(long nowMillis) {
         boolean isBufferFull = buffer.getDeliveredBytes() >= MAX_DELIVERED_BYTES;
+        if (pinnedLinkCount > 0) {
+            resizePinnedPool();
+        }
         pool.pollLinks(nowMillis);
         meter.updateDelay(buffer, isBufferFull, nowMillis);
         closeFinishedRanges(nowMillis);
@@ -114,7 +128,7 @@ final class SourceSelector {
         }
     }
 
-    /** @param certifiedPosition the end of the validator's checkpoint; verified if above getCertifiedPosition */
+    /** @param certifiedPosition the end of the validator's checkpoint; verified if above all earlier ones */
     void handleStatus(int validatorIndex, long certifiedPosition, long nowMillis) {
         ReaderLink link = pool.getLink(validatorIndex);
         pool.recordStatus(link, certifiedPosition, nowMillis);
@@ -171,22 +185,19 @@ final class SourceSelector {
         buffer.recordConsumption(header);
     }
 
-    long getCertifiedPosition() {
-        return meter.getCertifiedPosition();
-    }
-
     /** Whether a responsive source has supplied every entry that is known to be final. */
     boolean isUpToDate() {
         return buffer.getReceivedPosition() >= meter.getCertifiedPosition()
                 && listSources().stream().anyMatch(stream -> stream.link.hasReplied);
     }
 
-    ReaderStatistics createStatistics(long nowMillis) {
+    /** @param pinnedIndex the validator behind every index, or null */
+    ReaderStatistics createStatistics(@Nullable Integer pinnedIndex, long nowMillis) {
         return new ReaderStatistics(
                 meter.getCertifiedPosition(),
                 meter.computeLagMillis(buffer.getConsumedPosition(), nowMillis),
                 buffer.getTotalBytes(),
-                supplierIndex,
+                pinnedIndex == null || supplierIndex < 0 ? supplierIndex : pinnedIndex,
                 streams.size(),
                 (int) pool.listConnectedLinks().filter(link -> link.hasReplied).count(),
                 raceCount,
@@ -197,7 +208,7 @@ final class SourceSelector {
         if (meter.computeLagMillis(buffer.getReceivedPosition(), nowMillis) < STEP_MILLIS) {
             timeoutMillis = STEP_MILLIS;
         }
-        boolean isLate = !isBufferFull && meter.getDelayMillis() >= timeoutMillis;
+        boolean isLate = pinnedLinkCount == 0 && !isBufferFull && meter.getDelayMillis() >= timeoutMillis;
         if (state == State.STREAMING) {
             if (isLate
                     && !listCandidates(buffer.getReceivedPosition(), nowMillis).isEmpty()) {
@@ -315,12 +326,29 @@ final class SourceSelector {
         long roundTripMillis = streams.values().stream()
                 .mapToLong(stream -> stream.link.roundTripMillis)
                 .reduce(ReaderLink.UNKNOWN_ROUND_TRIP, Math::min);
-        if (!candidates.isEmpty()
-                && roundTripMillis != ReaderLink.UNKNOWN_ROUND_TRIP
-                && streams.size() < Math.min(MAX_RANGE_COUNT, 1 + roundTripMillis / ROUND_TRIP_MILLIS_PER_STREAM)) {
+        if (!candidates.isEmpty() && streams.size() < computeRangeCount(roundTripMillis)) {
             lastStreams.forEach(stream -> stream.endPosition = position);
             openStream(candidates.get(0), position, Long.MAX_VALUE);
         }
+    }
+
+    /** TCP's window limits each connection, so the ranges of one distant validator need several. */
+    private void resizePinnedPool() {
+        long backlogCount = meter.getCertifiedPosition() - buffer.getReceivedPosition();
+        int linkCount = backlogCount <= 0 ? 1 : pinnedLinkCount;
+        if (rangeEntryCount > 0 && backlogCount > MAX_RANGE_COUNT * rangeEntryCount) {
+            linkCount = Math.max(linkCount, computeRangeCount(pool.getLink(0).roundTripMillis));
+        }
+        if (linkCount != pinnedLinkCount) {
+            pinnedLinkCount = linkCount;
+            changeValidators(IntStream.range(0, linkCount).boxed().toList(), 1, 0, index -> index < pinnedLinkCount);
+        }
+    }
+
+    private static int computeRangeCount(long roundTripMillis) {
+        return roundTripMillis == ReaderLink.UNKNOWN_ROUND_TRIP
+                ? 1
+                : (int) Math.min(MAX_RANGE_COUNT, 1 + roundTripMillis / ROUND_TRIP_MILLIS_PER_STREAM);
     }
 
     /** The idle links that have certified position, preferred and near ones first; if all are suspect, the oldest suspect. */

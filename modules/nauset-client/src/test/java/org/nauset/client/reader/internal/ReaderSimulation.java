@@ -71,7 +71,7 @@ final class ReaderSimulation implements ReaderPort {
     int openedStreamCount;
 
     private final long historyMillis;
-    private final SourceSelector selector;
+    private SourceSelector selector;
     private final Queue<BlockHeader> deliveredHeaders = new ArrayDeque<>();
     private long applicationFreeMillis;
 
@@ -84,6 +84,11 @@ final class ReaderSimulation implements ReaderPort {
         }
         List<Integer> indexes = IntStream.range(0, validatorCount).boxed().toList();
         selector = new SourceSelector(indexes, 1, (validatorCount - 1) / 3, 0, this, new Random(seed));
+    }
+
+    /** Before the first run: each validator then stands for one connection to the same validator. */
+    void pinReader() {
+        selector = SourceSelector.createPinned(0, this, new Random(1));
     }
 
     void runFor(long durationMillis) {
@@ -107,7 +112,7 @@ final class ReaderSimulation implements ReaderPort {
     }
 
     ReaderStatistics getStatistics() {
-        return selector.createStatistics(nowMillis);
+        return selector.createStatistics(null, nowMillis);
     }
 
     @Override

@@ -135,6 +135,20 @@ class SourceSelectorTest {
         assertThat(simulation.getStatistics().streamCount()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 143})
+    void pinnedReaderAddsConnectionsOnlyForADistantCatchUp(int roundTripMillis) {
+        ReaderSimulation simulation = new ReaderSimulation(10, index -> roundTripMillis, 120_000, 1);
+        simulation.pinReader();
+        runUntilCurrent(simulation);
+        assertThat(simulation.consumedPosition * 1000 / simulation.nowMillis).isGreaterThanOrEqualTo(200_000);
+
+        simulation.runFor(20_000);
+        assertThat(simulation.computeLagMillis()).isLessThan(400);
+        assertThat(simulation.getStatistics().connectionCount()).isOne();
+        assertThat(simulation.openedConnectionCount).isEqualTo(roundTripMillis == 2 ? 1 : 10);
+    }
+
     @Test
     void catchesUpDespiteLiarsAmongItsRanges() {
         ReaderSimulation simulation = new ReaderSimulation(64, index -> 143, 120_000, 1);

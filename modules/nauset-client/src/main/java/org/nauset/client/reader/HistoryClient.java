@@ -1,0 +1,181 @@
+package org.nauset.client.reader;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.HedgedCaller;
+import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.client.reader.internal.BlockTimes;
+import org.nauset.client.receipt.ReceiptVerifier;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.grpc.ClientList;
+import org.nauset.protocol.grpc.ClientSummary;
+import org.nauset.protocol.grpc.FindReceiptRequest;
+import org.nauset.protocol.grpc.FindTimeRequest;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.ListClientsRequest;
+import org.nauset.protocol.grpc.NausetHistoryGrpc;
+import org.nauset.protocol.grpc.TimeBoundary;
+
+/** Blocking lookups with a reader's or a member's key. Thread-safe. Failures are ClientExceptions. */
+public final class HistoryClient implements AutoCloseable {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClientContext context;
+    private final Credentials credentials;
+    private final HedgedCaller caller;
+
+    public HistoryClient(ClientContext context, Credentials credentials) {
+        this.context = context;
+        this.credentials = credentials;
+        caller = new HedgedCaller(context, credentials);
+    }
+
+    /** The position after the last entry, by the newest verified checkpoint of a quorum of validators. */
+    public long findEndPosition() {
+        CallbackGuard.checkMayBlock("A HistoryClient query");
+        return HedgedCaller.repeatInNewEpochs(
+                context, committee -> new EndPositionQuery(context, committee).askValidators(credentials));
+    }
+
+    /**
+     * The verified position that divides the entries with a block time before time from all others.
+     *
+     * @throws ClientException NOT_FOUND if block time has not reached time, or PRUNED
+     */
+    public long findPosition(Instant time) {
+        long timestampMillis = BlockTimes.roundUpToMillis(time);
+        FindTimeRequest request =
+                FindTimeRequest.newBuilder().setTimestampMillis(timestampMillis).build();
+        return callAnyValidator(connection -> checkReply(
+                connection,
+                connection.callUnary(NausetHistoryGrpc.getFindTimeMethod(), request, CALL_TIMEOUT),
+                boundary -> verifyBoundary(context.getVerifier(), boundary, timestampMillis)));
+    }
+
+    /**
+     * The verified receipt of the entry at position.
+     *
+     * @throws ClientException NOT_FOUND if it is not final yet, PRUNED, or FORBIDDEN for a member key and another member's entry
+     */
+    public Receipt fetchReceipt(long position) {
+        return requestReceipt(
+                FindReceiptRequest.newBuilder().setPosition(position).build(), leaf -> leaf.position() == position);
+    }
+
+    /** Like {@link #fetchReceipt(long)}, for a gateway's sequence number. */
+    public Receipt fetchReceipt(Digest gatewayId, long sequence) {
+        return requestReceipt(
+                FindReceiptRequest.newBuilder()
+                        .setGatewayId(ApiMessages.toByteString(gatewayId.toBytes()))
+                        .setSequence(sequence)
+                        .build(),
+                leaf -> leaf.clientId().equals(gatewayId)
+                        && leaf.sequence() == sequence
+                        && !leaf.kind().isRegistration());
+    }
+
+    /** The gateways and readers of the key's member. This is one validator's unverified account, normally the member's own. */
+    public List<RegisteredClient> listClients() {
+        return callAnyValidator(connection -> requestPages(connection, new ArrayList<>()));
+    }
+
+    /** Ends the calls in progress. */
+    @Override
+    public void close() {
+        caller.close();
+    }
+
+    static long verifyBoundary(ReceiptVerifier verifier, TimeBoundary boundary, long timestampMillis) {
+        long position = 0;
+        if (!boundary.getEarlierCheckpoint().isEmpty()) {
+            Checkpoint earlier = ApiMessages.decodeCheckpoint(boundary.getEarlierCheckpoint());
+            verifier.verifyCheckpoint(earlier);
+            MalformedException.checkRange(
+                    "earlierTimestamp", earlier.header().timestampMillis(), 0, timestampMillis - 1);
+            position = earlier.header().getEndPosition();
+        }
+        Checkpoint later = ApiMessages.decodeCheckpoint(boundary.getLaterCheckpoint());
+        verifier.verifyCheckpoint(later);
+        MalformedException.checkRange(
+                "laterTimestamp", later.header().timestampMillis(), timestampMillis, Long.MAX_VALUE);
+        return MalformedException.checkRange("laterPosition", later.header().firstPosition(), position, position);
+    }
+
+    private Receipt requestReceipt(FindReceiptRequest request, Predicate<EntryLeaf> isExpected) {
+        return callAnyValidator(connection -> connection
+                .callUnary(NausetHistoryGrpc.getFindReceiptMethod(), request, CALL_TIMEOUT)
+                .thenCompose(batch -> connection.verifyReceipt(context, batch, isExpected)));
+    }
+
+    private CompletableFuture<List<RegisteredClient>> requestPages(
+            ValidatorConnection connection, List<RegisteredClient> clients) {
+        Bytes afterId = clients.isEmpty()
+                ? Bytes.EMPTY
+                : clients.get(clients.size() - 1).identity().computeId().toBytes();
+        ListClientsRequest request = ListClientsRequest.newBuilder()
+                .setAfterClientId(ApiMessages.toByteString(afterId))
+                .build();
+        return checkReply(
+                        connection,
+                        connection.callUnary(NausetHistoryGrpc.getListClientsMethod(), request, CALL_TIMEOUT),
+                        page -> addClients(page, clients))
+                .thenCompose(hasAdded ->
+                        hasAdded ? requestPages(connection, clients) : CompletableFuture.completedFuture(clients));
+    }
+
+    private boolean addClients(ClientList page, List<RegisteredClient> clients) {
+        int memberIndex = credentials.getCaller().memberIndex();
+        for (ClientSummary summary : page.getClientsList()) {
+            ClientIdentity identity =
+                    ByteReader.decode(ApiMessages.toBytes(summary.getIdentity()), ClientIdentity::read);
+            MalformedException.checkRange("memberIndex", identity.memberIndex(), memberIndex, memberIndex);
+            GatewayStatus status = summary.getStatus();
+            clients.add(new RegisteredClient(
+                    identity, status.getIsRevoked(), status.getLowestOpenSequence(), status.getNextOrdinal()));
+        }
+        ProtocolParameters parameters = context.getCommittee().parameters();
+        MalformedException.checkRange(
+                "clientCount",
+                clients.size(),
+                0,
+                (long) parameters.maxGatewaysPerMember() + parameters.maxReadersPerMember());
+        return page.getClientsCount() > 0;
+    }
+
+    private <R, T> CompletableFuture<T> checkReply(
+            ValidatorConnection connection, CompletableFuture<R> reply, Function<R, T> check) {
+        return reply.thenApplyAsync(
+                message -> {
+                    try {
+                        return check.apply(message);
+                    } catch (MalformedException exception) {
+                        throw ClientException.createForInvalidReply(connection.getValidatorIndex(), exception);
+                    }
+                },
+                context.getWorkerExecutor());
+    }
+
+    private <T> T callAnyValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {
+        CallbackGuard.checkMayBlock("A HistoryClient query");
+        return caller.callAnyValidator(query, QUERY_TIMEOUT, "no validator answered the query");
+    }
+}

@@ -1,0 +1,108 @@
+package org.nauset.validator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nauset.validator.api.ApiFixture.READER;
+import static org.nauset.validator.api.ApiFixture.getGateway;
+import static org.nauset.validator.api.ApiFixture.getMember;
+import static org.nauset.validator.api.ApiFixture.startCall;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FindReceiptRequest;
+import org.nauset.protocol.grpc.FindTimeRequest;
+import org.nauset.protocol.grpc.NausetHistoryGrpc;
+import org.nauset.protocol.grpc.NausetHistoryGrpc.NausetHistoryStub;
+import org.nauset.protocol.grpc.ReadEntriesRequest;
+import org.nauset.protocol.grpc.TimeBoundary;
+import org.nauset.validator.api.ApiFixture.TestCaller;
+
+final class HistoryServiceTest {
+    @AutoClose
+    private final ApiFixture fixture = new ApiFixture();
+
+    @Test
+    void memberGetsOnlyItsOwnReceiptsAndAReaderAll() throws Exception {
+        CertifiedBlock block = fixture.appendBlock(2, getGateway(0), getGateway(1));
+        FindReceiptRequest byPosition =
+                FindReceiptRequest.newBuilder().setPosition(3).build();
+        FindReceiptRequest bySequence = FindReceiptRequest.newBuilder()
+                .setGatewayId(ApiMessages.toByteString(getGateway(1).getId().toBytes()))
+                .setSequence(1)
+                .build();
+        for (FindReceiptRequest request : List.of(byPosition, bySequence)) {
+            for (TestCaller caller : List.of(getMember(1), READER)) {
+                assertThat(ApiMessages.decodeReceipts(startCall(connectAs(caller)::findReceipt, request)
+                                .takeResponse()))
+                        .containsExactly(block.createReceipt(3));
+            }
+            for (TestCaller caller : List.of(getMember(0), getGateway(1))) {
+                assertError(startCall(connectAs(caller)::findReceipt, request), ErrorCode.FORBIDDEN);
+            }
+            NausetHistoryStub stub = connectAs(READER);
+            assertError(
+                    startCall(
+                            stub::findReceipt,
+                            request.toBuilder().setPosition(4).setSequence(2).build()),
+                    ErrorCode.NOT_FOUND);
+            assertError(
+                    startCall(
+                            stub::findReceipt,
+                            request.toBuilder().setPosition(-1).setSequence(-1).build()),
+                    ErrorCode.MALFORMED);
+        }
+    }
+
+    @Test
+    void findsTheBoundaryOfATimeUnlessItsBlocksAreMissing() throws Exception {
+        List<CertifiedBlock> blocks = new ArrayList<>();
+        for (long timestampMillis : List.of(10, 20, 20, 20, 30, 40, 50)) {
+            fixture.ledger.timestampMillis = timestampMillis;
+            blocks.add(
+                    timestampMillis == 40
+                            ? fixture.applyBlock(1, getGateway(0))
+                            : fixture.appendBlock(1, getGateway(0)));
+        }
+        assertThat(findTime(10).takeResponse().getEarlierCheckpoint()).isEmpty();
+        TimeBoundary boundary = findTime(20).takeResponse();
+        assertThat(ApiMessages.decodeCheckpoint(boundary.getEarlierCheckpoint()))
+                .isEqualTo(blocks.get(0).checkpoint());
+        assertThat(ApiMessages.decodeCheckpoint(boundary.getLaterCheckpoint()))
+                .isEqualTo(blocks.get(1).checkpoint());
+        assertError(findTime(45), ErrorCode.UNAVAILABLE);
+        assertError(findTime(51), ErrorCode.NOT_FOUND);
+        fixture.ledger.deleteBlocksBelow(blocks.get(2));
+        assertError(findTime(20), ErrorCode.PRUNED);
+    }
+
+    @Test
+    void distinguishesAnUnreadableBlockFromOneThatBackfillLacks() throws Exception {
+        fixture.applyBlock(1, getGateway(0));
+        fixture.appendBlock(1, getGateway(0));
+        for (String expectedText : List.of("has not stored position=0 yet", "cannot read position=0: its archive")) {
+            assertThat(startCall(fixture.connectAs(READER)::readEntries, ReadEntriesRequest.getDefaultInstance())
+                            .waitForError()
+                            .getMessage())
+                    .contains(expectedText);
+            fixture.ledger.hasUnreadableBlocks = true;
+        }
+    }
+
+    private ResponseRecorder<FindTimeRequest, TimeBoundary> findTime(long timestampMillis) throws Exception {
+        return startCall(
+                connectAs(READER)::findTime,
+                FindTimeRequest.newBuilder().setTimestampMillis(timestampMillis).build());
+    }
+
+    private NausetHistoryStub connectAs(TestCaller caller) throws Exception {
+        return NausetHistoryGrpc.newStub(fixture.connectAs(caller).getChannel());
+    }
+
+    private static void assertError(ResponseRecorder<?, ?> call, ErrorCode expectedCode) throws Exception {
+        assertThat(call.waitForError().getCode()).isEqualTo(expectedCode);
+    }
+}

@@ -9,6 +9,7 @@ import org.nauset.cli.client.ReceiptCommand;
 import org.nauset.cli.client.StatusCommand;
 import org.nauset.cli.client.SubmitCommand;
 import org.nauset.cli.client.TailCommand;
+import org.nauset.cli.client.export.ExportCommand;
 import org.nauset.cli.cluster.ClusterCommand;
 import org.nauset.cli.demo.DemoCommand;
 import org.nauset.cli.enrolment.ClientCommand;
@@ -40,6 +41,7 @@ public final class NausetCommand {
             ReconfigureCommand.class,
             SubmitCommand.class,
             TailCommand.class,
+            ExportCommand.class,
             StatusCommand.class,
             AuditCommand.class,
             ForksCommand.class,

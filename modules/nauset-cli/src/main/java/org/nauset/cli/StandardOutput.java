@@ -6,6 +6,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.JsonDocuments;
 
 /** Buffered JSON lines on standard output. Unlike {@code System.out}, it reports a full disk or a closed pipe. */
@@ -25,6 +26,14 @@ public final class StandardOutput implements AutoCloseable {
 
     public void writeLine(String line) {
         writeEncodedLine(line.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public void writeBytes(Bytes text) {
+        try {
+            stream.write(text.getArray(), text.getOffset(), text.getLength());
+        } catch (IOException e) {
+            throw createError(e);
+        }
     }
 
     public void flush() {

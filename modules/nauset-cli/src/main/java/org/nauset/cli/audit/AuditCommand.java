@@ -9,12 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.client.EntryOptions;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
 import picocli.CommandLine.Command;
@@ -77,16 +76,7 @@ public final class AuditCommand {
     @Command(name = "receipt", description = "Prints the verified receipt of a stored entry, offline.")
     void printReceipt(
             @Mixin DirectoryOptions options,
-            @Option(names = "--position", paramLabel = "P", description = "The entry's position.") @Nullable
-                    Long position,
-            @Option(
-                            names = "--gateway",
-                            paramLabel = "ID",
-                            description = "With --sequence, in place of --position: the gateway's ID.")
-                    @Nullable
-                    String gatewayId,
-            @Option(names = "--sequence", paramLabel = "S", description = "The entry's sequence number.") @Nullable
-                    Long sequence,
+            @Mixin EntryOptions entry,
             @Option(
                             names = "--payload-output",
                             paramLabel = "FILE",
@@ -95,15 +85,7 @@ public final class AuditCommand {
                     Path payloadFile)
             throws IOException {
         DirectorySource source = new DirectorySource(options.readCluster(), options.directories);
-        long entryPosition;
-        if (position != null && gatewayId == null && sequence == null) {
-            entryPosition = position;
-        } else if (position == null && gatewayId != null && sequence != null) {
-            entryPosition = source.findPosition(
-                    parseGatewayId(gatewayId), MalformedException.checkRange("sequence", sequence, 0, Long.MAX_VALUE));
-        } else {
-            throw new CommandException("expected either --position, or --gateway and --sequence");
-        }
+        long entryPosition = entry.findEntry(position -> position, source::findPosition);
         CertifiedBlock block = source.findVerifiedBlock(entryPosition);
         int entryIndex = (int) (entryPosition - block.getHeader().firstPosition());
         if (payloadFile != null) {
@@ -115,13 +97,6 @@ public final class AuditCommand {
         try (StandardOutput output = new StandardOutput()) {
             output.writeLine(ReceiptJson.formatReceipt(block.createReceipt(entryIndex)));
         }
-    }
-
-    private static Digest parseGatewayId(String text) {
-        if (!text.matches("[0-9a-fA-F]{64}")) {
-            throw new CommandException("gateway=" + text + "; expected 64 hexadecimal digits");
-        }
-        return Digest.decode(Bytes.parseHex(text));
     }
 
     @Command(name = "compare", description = "Compares the verified orders of running validators, directories or both.")

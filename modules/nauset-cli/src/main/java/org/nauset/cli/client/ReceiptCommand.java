@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
@@ -15,13 +17,25 @@ import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nauset receipt}. */
-@Command(name = "receipt", description = "Works with receipts offline.")
+@Command(name = "receipt", description = "Fetches receipts, and verifies them offline.")
 public final class ReceiptCommand {
     record ResultLine(long verifiedCount) {}
+
+    @Command(
+            name = "fetch",
+            description = "Prints the verified receipt of an entry, with a member's or a reader's key.")
+    void fetchReceipt(@Mixin ConfigOption configOption, @Mixin EntryOptions entry) {
+        Receipt receipt = HistoryQueries.runQuery(
+                configOption.getFile(), history -> entry.findEntry(history::fetchReceipt, history::fetchReceipt));
+        try (StandardOutput output = new StandardOutput()) {
+            output.writeLine(ReceiptJson.formatReceipt(receipt));
+        }
+    }
 
     @Command(name = "verify", description = "Verifies a file of receipt lines. Fails at the first invalid line.")
     void verifyReceipts(

@@ -1,11 +1,14 @@
 package org.nauset.cli.client;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.ValidatorSelection;
@@ -15,12 +18,11 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.EntryReader;
+import org.nauset.client.reader.HistoryClient;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.envelope.EntryKind;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,13 +33,31 @@ public final class TailCommand implements Runnable {
     /** How often a wait that is caused by a failure is reported. */
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
-    private static final Duration PRINT_CHECK_DELAY = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Mixin
     ConfigOption configOption;
 
-    @Option(names = "--from", required = true, paramLabel = "P", description = "The first position.")
-    long fromPosition;
+    static final class StartOptions {
+        @Option(names = "--from", paramLabel = "P", description = "The first position, or latest for the current end.")
+        String position = "";
+
+        @Option(
+                names = "--from-time",
+                paramLabel = "T",
+                converter = TimeConverter.class,
+                description = "The lowest block time, in RFC 3339.")
+        @Nullable
+        Instant time;
+    }
+
+    record WatermarkLine(long watermark, long nextPosition) {}
+
+    @ArgGroup(multiplicity = "1")
+    StartOptions start;
+
+    @Option(names = "--watermarks", description = "Also prints the time before which no further entry can be dated.")
+    boolean printsWatermarks;
 
     @Option(names = "--count", paramLabel = "K", description = "Exit after this many entries.")
     long entryCount = Long.MAX_VALUE;
@@ -45,32 +65,6 @@ public final class TailCommand implements Runnable {
     @Option(names = "--validator", paramLabel = "I", description = "Read from this validator only.")
     @Nullable
     Integer validatorIndex;
-
-    @SuppressWarnings("ArrayRecordComponent") // A line is only written.
-    record EntryLine(
-            long position,
-            EntryKind kind,
-            int member,
-            Bytes gateway,
-            long sequence,
-            long ordinal,
-            long height,
-            long timestamp,
-            byte[] payloadBase64) {
-
-        static EntryLine fromEntry(Entry entry, BlockHeader header) {
-            return new EntryLine(
-                    entry.position(),
-                    entry.kind(),
-                    entry.memberIndex(),
-                    entry.clientId().toBytes(),
-                    entry.sequence(),
-                    entry.ordinal(),
-                    header.height(),
-                    header.timestampMillis(),
-                    entry.payload().toByteArray());
-        }
-    }
 
     @Override
     public void run() {
@@ -85,7 +79,7 @@ public final class TailCommand implements Runnable {
             CompletableFuture<Void> printResult = CompletableFuture.completedFuture(null);
             long remainingCount = entryCount;
             while (remainingCount > 0) {
-                EntryBlock block = waitForBlock(reader, printResult);
+                EntryBlock block = waitForBlock(reader, output, printResult);
                 int printedCount =
                         (int) Math.min(remainingCount, block.entries().size());
                 printResult.join();
@@ -103,7 +97,21 @@ public final class TailCommand implements Runnable {
         output.flush();
     }
 
+    private long findStartPosition(ClientContext context, Credentials credentials) {
+        if (start.time == null && !start.position.equals("latest")) {
+            Long position = Longs.tryParse(start.position);
+            if (position == null) {
+                throw new CommandException("from=" + start.position + "; expected a position or latest");
+            }
+            return position;
+        }
+        try (HistoryClient history = new HistoryClient(context, credentials)) {
+            return start.time == null ? history.findEndPosition() : history.findPosition(start.time);
+        }
+    }
+
     private EntryReader openReader(ClientContext context, Credentials credentials) {
+        long fromPosition = findStartPosition(context, credentials);
         if (validatorIndex == null) {
             return EntryReader.open(context, credentials, fromPosition);
         }
@@ -111,23 +119,26 @@ public final class TailCommand implements Runnable {
         return EntryReader.openPinned(context, credentials, fromPosition, validatorIndex);
     }
 
-    private static EntryBlock waitForBlock(EntryReader reader, CompletableFuture<Void> printResult) {
-        // A failure to print ends the command even if no further block arrives.
-        EntryBlock nextBlock = reader.readBlock(PRINT_CHECK_DELAY);
-        if (nextBlock != null) {
-            return nextBlock;
-        }
-        printResult.join();
-        ClientException reportedError = null;
+    private EntryBlock waitForBlock(EntryReader reader, StandardOutput output, CompletableFuture<Void> printResult) {
+        Instant printedWatermark = reader.getWatermark();
+        long reportNanos = System.nanoTime();
         while (true) {
-            EntryBlock block = reader.readBlock(REPORT_INTERVAL);
+            EntryBlock block = reader.readBlock(POLL_INTERVAL);
             if (block != null) {
                 return block;
             }
+            // A failure to print ends the command even if no further block arrives.
+            printResult.join();
+            Instant watermark = reader.getWatermark();
+            if (printsWatermarks && watermark.isAfter(printedWatermark)) {
+                output.writeJsonLine(new WatermarkLine(watermark.toEpochMilli(), reader.getNextPosition()));
+                output.flush();
+                printedWatermark = watermark;
+            }
             ClientException error = reader.getLastError();
-            if (error != null && !error.equals(reportedError)) {
+            if (error != null && System.nanoTime() - reportNanos >= REPORT_INTERVAL.toNanos()) {
                 System.err.printf("Waiting for position=%d: %s%n", reader.getNextPosition(), error.getMessage());
-                reportedError = error;
+                reportNanos = System.nanoTime();
             }
         }
     }

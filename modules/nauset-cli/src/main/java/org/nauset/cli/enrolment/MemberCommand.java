@@ -6,12 +6,15 @@ import java.util.Locale;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.client.HistoryQueries;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.member.MemberClient;
+import org.nauset.client.reader.HistoryClient;
+import org.nauset.client.reader.RegisteredClient;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
@@ -19,6 +22,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.grpc.ErrorCode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +30,18 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nauset member}. */
-@Command(name = "member", description = "Enrols and revokes a member's gateways and readers on the running cluster.")
+@Command(
+        name = "member",
+        description = "Enrols, lists and revokes a member's gateways and readers on the running cluster.")
 public final class MemberCommand {
+    record ClientLine(
+            Bytes clientId,
+            ClientRole role,
+            Bytes publicKey,
+            boolean isRevoked,
+            long lowestOpenSequence,
+            long nextOrdinal) {}
+
     static final class MemberOptions {
         @Mixin
         ConfigOption configOption;
@@ -90,6 +104,23 @@ public final class MemberCommand {
                 System.err.println("There is no receipt: retention has deleted it.");
             }
             printOutcome("Revoked", identity);
+        }
+    }
+
+    @Command(name = "clients", description = "Lists the member's gateways and readers. A reader's key suffices.")
+    void listClients(@Mixin ConfigOption configOption) {
+        try (StandardOutput output = new StandardOutput()) {
+            for (RegisteredClient client :
+                    HistoryQueries.runQuery(configOption.getFile(), HistoryClient::listClients)) {
+                ClientIdentity identity = client.identity();
+                output.writeJsonLine(new ClientLine(
+                        identity.computeId().toBytes(),
+                        identity.role(),
+                        identity.publicKey(),
+                        client.isRevoked(),
+                        client.lowestOpenSequence(),
+                        client.nextOrdinal()));
+            }
         }
     }
 

@@ -1,0 +1,33 @@
+package org.nauset.cli.client;
+
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
+
+/** One line of tail or export. */
+@SuppressWarnings("ArrayRecordComponent") // A line is only written.
+public record EntryLine(
+        long position,
+        EntryKind kind,
+        int member,
+        Bytes gateway,
+        long sequence,
+        long ordinal,
+        long height,
+        long timestamp,
+        byte[] payloadBase64) {
+
+    public static EntryLine fromEntry(Entry entry, BlockHeader header) {
+        return new EntryLine(
+                entry.position(),
+                entry.kind(),
+                entry.memberIndex(),
+                entry.clientId().toBytes(),
+                entry.sequence(),
+                entry.ordinal(),
+                header.height(),
+                header.timestampMillis(),
+                entry.payload().toByteArray());
+    }
+}

@@ -1,0 +1,179 @@
+package org.nauset.cli.client.export;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.CommandException;
+import org.nauset.cli.StandardOutput;
+import org.nauset.cli.audit.ProgressReporter;
+import org.nauset.cli.client.EntryLine;
+import org.nauset.cli.client.TimeConverter;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.client.reader.EntryBlock;
+import org.nauset.client.reader.HistoryClient;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.JsonDocuments;
+import org.nauset.protocol.genesis.Member;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nauset export}. */
+@Command(
+        name = "export",
+        description = "Prints a range of verified entries as JSON lines, from a cluster or from directories.")
+public final class ExportCommand implements Runnable {
+    /** Each task holds one block and its text. */
+    private static final int PARALLELISM = Math.min(32, Runtime.getRuntime().availableProcessors());
+
+    private static final int LINE_OVERHEAD_BYTES = 256;
+
+    /** The lines of the positions from firstPosition to endPosition, exclusive. */
+    private record Chunk(long firstPosition, long endPosition, int lineCount, Bytes text) {}
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "A reader's configuration, to read from the cluster.")
+    @Nullable
+    Path configFile;
+
+    @Option(names = "--genesis", paramLabel = "FILE", description = "The genesis file, to read DIR offline.")
+    @Nullable
+    Path genesisFile;
+
+    @Parameters(paramLabel = "DIR", description = "With --genesis: a data directory, an archive directory or both.")
+    List<Path> directories = new ArrayList<>();
+
+    @Option(names = "--from", paramLabel = "P", description = "The first position. Default: 0, or the first in DIR.")
+    @Nullable
+    Long fromPosition;
+
+    @Option(names = "--to", paramLabel = "P", description = "The position after the last. Default: the current end.")
+    @Nullable
+    Long toPosition;
+
+    @Option(
+            names = "--from-time",
+            paramLabel = "T",
+            converter = TimeConverter.class,
+            description = "In place of --from: the lowest block time, in RFC 3339.")
+    @Nullable
+    Instant fromTime;
+
+    @Option(
+            names = "--to-time",
+            paramLabel = "T",
+            converter = TimeConverter.class,
+            description = "In place of --to: the block time at which the range ends, exclusive.")
+    @Nullable
+    Instant toTime;
+
+    @Option(
+            names = "--member",
+            paramLabel = "I",
+            description = "Prints only the entries of the member with this index.")
+    @Nullable
+    Integer memberIndex;
+
+    private long nextPosition;
+    private long lineCount;
+
+    @Override
+    public void run() {
+        if ((fromPosition != null && fromTime != null) || (toPosition != null && toTime != null)) {
+            throw new CommandException("expected either a position or a time for each end of the range");
+        }
+        if (memberIndex != null) {
+            MalformedException.checkRange("member", memberIndex, 0, Member.MAX_MEMBER_COUNT - 1L);
+        }
+        if (configFile != null && genesisFile == null && directories.isEmpty()) {
+            ClientConfig config = ClientConfig.read(configFile);
+            try (ClientContext context = ClientContext.open(config)) {
+                Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.READER);
+                credentials.checkRole(CallerRole.READER);
+                try (HistoryClient history = new HistoryClient(context, credentials)) {
+                    exportEntries(new ClusterSource(context, credentials, history));
+                }
+            }
+        } else if (configFile == null && genesisFile != null && !directories.isEmpty()) {
+            exportEntries(new StoredSource(GenesisFile.read(genesisFile), directories));
+        } else {
+            throw new CommandException("expected either --config, or --genesis and a directory");
+        }
+    }
+
+    private void exportEntries(ExportSource source) {
+        if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
+            throw new CommandException("from-time=" + fromTime + "; expected at most to-time=" + toTime);
+        }
+        long firstPosition = fromTime != null
+                ? source.findPosition(fromTime)
+                : Objects.requireNonNullElseGet(fromPosition, source::findFirstPosition);
+        long lastKnownPosition = toTime != null ? source.findPosition(toTime) : source.findEndPosition();
+        long endPosition = toPosition == null
+                ? lastKnownPosition
+                : MalformedException.checkRange("to", toPosition, 0, lastKnownPosition);
+        nextPosition = MalformedException.checkRange("from", firstPosition, 0, endPosition);
+        ProgressReporter progress = new ProgressReporter();
+        try (StandardOutput output = new StandardOutput();
+                Stream<Supplier<EntryBlock>> blocks =
+                        firstPosition == endPosition ? Stream.empty() : source.readBlocks(firstPosition, endPosition)) {
+            blocks.gather(Gatherers.mapConcurrent(
+                            PARALLELISM, block -> formatBlock(block.get(), firstPosition, endPosition)))
+                    .filter(chunk -> chunk.firstPosition() < chunk.endPosition())
+                    .forEachOrdered(chunk -> {
+                        checkContinuity(chunk.firstPosition());
+                        output.writeBytes(chunk.text());
+                        nextPosition = chunk.endPosition();
+                        lineCount += chunk.lineCount();
+                        progress.reportProgress(() -> "Checked up to entry %s of %s."
+                                .formatted(nextPosition - firstPosition, endPosition - firstPosition));
+                    });
+            checkContinuity(endPosition);
+        }
+        System.err.printf("Exported %d entries: from=%d, to=%d.%n", lineCount, firstPosition, endPosition);
+    }
+
+    private void checkContinuity(long position) {
+        if (position != nextPosition) {
+            throw new CommandException("the positions from %s to %s are not stored; the output ends before them"
+                    .formatted(nextPosition, position - 1));
+        }
+    }
+
+    private Chunk formatBlock(EntryBlock block, long firstPosition, long endPosition) {
+        BlockHeader header = block.checkpoint().header();
+        List<Entry> entries = block.entries().stream()
+                .filter(entry -> entry.position() >= firstPosition
+                        && entry.position() < endPosition
+                        && (memberIndex == null || entry.memberIndex() == memberIndex))
+                .toList();
+        ByteWriter text = new ByteWriter(entries.stream()
+                .mapToInt(entry -> LINE_OVERHEAD_BYTES + entry.payload().getLength() * 4 / 3)
+                .sum());
+        for (Entry entry : entries) {
+            text.writeFixedBytes(Bytes.wrap(JsonDocuments.encodeDocument(EntryLine.fromEntry(entry, header))))
+                    .writeUnsignedByte('\n');
+        }
+        return new Chunk(
+                Math.max(firstPosition, header.firstPosition()),
+                Math.min(endPosition, header.getEndPosition()),
+                entries.size(),
+                text.toBytes());
+    }
+}

@@ -1,0 +1,166 @@
+package org.nauset.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.cli.cluster.ClusterLayout;
+import org.nauset.cli.cluster.LocalCluster;
+import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.validator.peer.LoopbackPorts;
+
+/** The HTTP gateway and the support commands, as processes, against four validator processes. */
+class GatewayProcessTest {
+    private static final int VALIDATOR_PORT_COUNT = 4 * ValidatorAddresses.PORTS_PER_VALIDATOR;
+
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @TempDir
+    Path directory;
+
+    private ClusterLayout layout;
+    private String listenAddress;
+    private Process gateway;
+    private String token = "";
+
+    @AfterEach
+    void stopProcesses() throws Exception {
+        if (gateway != null) {
+            gateway.destroyForcibly().waitFor();
+        }
+        httpClient.close();
+        LocalCluster.open(layout.directory()).stopValidators();
+    }
+
+    /** The cases share one cluster, whose start takes longer than they do. */
+    @Test
+    void paysOnceAndSupportsReconciliation() throws Exception {
+        layout = new ClusterLayout(directory.resolve("cluster"));
+        int basePort = LoopbackPorts.reservePorts(VALIDATOR_PORT_COUNT + 1);
+        listenAddress = "127.0.0.1:" + (basePort + VALIDATOR_PORT_COUNT);
+        runCommand(
+                        "cluster",
+                        "init",
+                        "--dir",
+                        layout.directory(),
+                        "--validators=4",
+                        "--gateways=2",
+                        "--base-port",
+                        basePort)
+                .assertSuccess();
+        runCommand("cluster", "start", "--dir", layout.directory()).assertSuccess();
+        startGateway();
+
+        JsonNode reply = sendRequest("PUT", "a%3A1", "pay 1", 200);
+        assertThat(reply.get("status").asText()).isEqualTo("final");
+        gateway.destroyForcibly().waitFor();
+        startGateway();
+        for (String method : List.of("PUT", "GET", "DELETE")) {
+            assertThat(sendRequest(method, "a:1", "pay 1", 200)).isEqualTo(reply);
+        }
+        checkBadRequests();
+        checkSupportCommands(reply.get("receipt"));
+    }
+
+    private void checkBadRequests() throws Exception {
+        assertThat(sendRequest("PUT", "a:1", "pay 2", 409).toString()).contains("another payload");
+        assertThat(sendRequest("DELETE", "b", "", 404).toString()).contains("idempotency_key=b");
+        assertThat(sendRequest("PUT", "b", "", 400).toString()).contains("payload_bytes=0");
+        assertThat(sendRequest("PUT", "b", "x".repeat(32_769), 413).toString()).contains("max_payload_bytes=32768");
+        assertThat(sendRequest("PUT", "a:1;2", "pay 1", 400).toString()).contains("key is invalid");
+        assertThat(sendRequest("PUT", "a%2Fb", "x", 400).toString()).contains("malformed");
+        assertThat(sendRequest("PUT", "b?wait=1", "x", 400).toString()).contains("parameter wait ");
+        assertThat(sendRequest("PUT", "b?deadline=2027-01-31T17:00:00", "x", 400)
+                        .toString())
+                .contains("with an offset");
+        assertThat(sendRequest("POST", "b", "x", 405).toString()).contains("method=POST");
+        token = token.substring(1);
+        assertThat(sendRequest("PUT", "b", "x", 401).toString()).contains("Authorization");
+    }
+
+    private void checkSupportCommands(JsonNode receipt) throws Exception {
+        String member = "--config=" + layout.directory().resolve("members/1/member.toml");
+        String reader = "--config=" + layout.directory().resolve("reader.toml");
+        String gatewayId = receipt.get("gateway").asText();
+        assertThat(runCommand("member", "clients", member).assertSuccess().output())
+                .hasLineCount(1)
+                .contains(gatewayId, "\"next_ordinal\":1");
+        assertThat(runCommand("receipt", "fetch", member, "--gateway", gatewayId, "--sequence=0")
+                        .parseLines())
+                .containsExactly(receipt);
+        assertThat(runCommand("receipt", "fetch", reader, "--position=0").parseLines())
+                .containsExactly(receipt);
+        runCommand("receipt", "fetch", member, "--position=1").assertFailure("NOT_FOUND");
+
+        Instant time = Instant.ofEpochMilli(receipt.get("timestamp").asLong());
+        assertThat(runCommand("export", reader, "--member=1").assertSuccess().output())
+                .hasLineCount(1)
+                .isEqualTo(runCommand("tail", reader, "--from-time", time, "--count=1")
+                        .output());
+        assertThat(runCommand("export", reader, "--to-time", time)
+                        .assertSuccess()
+                        .output())
+                .isEmpty();
+    }
+
+    private void startGateway() throws IOException {
+        Path stateDirectory = directory.resolve("state");
+        gateway = CommandResult.createProcessBuilder(
+                        directory.resolve("gateway"),
+                        "gateway",
+                        "serve",
+                        "--config",
+                        layout.getGatewayConfigFile(1),
+                        "--state-dir",
+                        stateDirectory,
+                        "--listen",
+                        listenAddress)
+                .start();
+        HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + listenAddress + "/readyz"))
+                .build();
+        for (int attemptIndex = 0;
+                httpClient
+                        .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+                        .handle((response, failure) -> failure != null || response.statusCode() != 200)
+                        .join();
+                attemptIndex++) {
+            assertThat(gateway.isAlive() && attemptIndex < 2400)
+                    .as(Files.readString(directory.resolve("gateway/stderr")))
+                    .isTrue();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        }
+        token = Files.readString(stateDirectory.resolve("token"));
+    }
+
+    private JsonNode sendRequest(String method, String key, String body, int expectedStatusCode) throws Exception {
+        URI uri = URI.create(
+                "http://" + listenAddress + "/v1/instructions/" + key + (key.contains("?") ? "" : "?wait_seconds=60"));
+        HttpResponse<String> response = httpClient.send(
+                HttpRequest.newBuilder(uri)
+                        .header("Authorization", "Bearer " + token)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatusCode);
+        return new ObjectMapper().readTree(response.body());
+    }
+
+    private CommandResult runCommand(Object... arguments) throws Exception {
+        return CommandResult.runCommand(directory, "", arguments);
+    }
+}

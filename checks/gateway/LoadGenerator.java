@@ -1,0 +1,128 @@
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.JsonDocuments;
+
+/**
+ * Sends 300-byte payments with random UUID keys to an HTTP gateway on a fixed schedule, and prints their latencies from that
+ * schedule. Arguments: PORT TOKEN_FILE RATE WARMUP_SECONDS MEASURED_SECONDS [GATEWAY_CONFIG]. With the last, a plain gateway
+ * offers the same load at the same time, and gets a second line.
+ */
+public final class LoadGenerator {
+    private static final int PAYLOAD_BYTES = 300;
+    private static final long FAILED = Long.MAX_VALUE;
+
+    record Summary(long finalCount, long measuredFailureCount, double p50Millis, double p99Millis, double maxMillis) {}
+
+    /** The sender's future tells whether the payment is final. */
+    record Load(Function<String, CompletableFuture<Boolean>> sender, long[] latencyNanos) {
+        Summary summarizeLatencies(int warmupCount) {
+            long[] measured = Arrays.stream(latencyNanos).skip(warmupCount).sorted().toArray();
+            return new Summary(
+                    Arrays.stream(latencyNanos).filter(nanos -> nanos != FAILED).count(),
+                    Arrays.stream(measured).filter(nanos -> nanos == FAILED).count(),
+                    measured[measured.length / 2] / 100_000 / 10.0,
+                    measured[measured.length / 100 * 99] / 100_000 / 10.0,
+                    measured[measured.length - 1] / 100_000 / 10.0);
+        }
+    }
+
+    /** One request at a time per connection, on a virtual thread. It needs a fraction of a general client's CPU time. */
+    record HttpSender(int port, String token, Deque<Connection> idleConnections) {
+        record Connection(Socket socket, BufferedReader reader) {}
+
+        boolean sendPayment(String key) {
+            try {
+                Connection connection = idleConnections.pollFirst();
+                if (connection == null) {
+                    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+                    connection = new Connection(
+                            socket, new BufferedReader(new InputStreamReader(socket.getInputStream()), 2048));
+                }
+                String request = "PUT /v1/instructions/" + key + "?wait_seconds=60 HTTP/1.1\r\nHost: localhost\r\n"
+                        + "Authorization: Bearer " + token + "\r\nContent-Length: " + PAYLOAD_BYTES + "\r\n\r\n";
+                connection.socket.getOutputStream().write((request + createPayload(key)).getBytes(StandardCharsets.UTF_8));
+                while (!connection.reader.readLine().isEmpty()) {
+                    // The body, which is one line, follows the headers.
+                }
+                boolean isFinal = connection.reader.readLine().contains("\"status\":\"final\"");
+                idleConnections.addFirst(connection);
+                return isFinal;
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        HttpSender http = new HttpSender(
+                Integer.parseInt(arguments[0]), Files.readString(Path.of(arguments[1])), new ConcurrentLinkedDeque<>());
+        int rate = Integer.parseInt(arguments[2]);
+        int warmupCount = rate * Integer.parseInt(arguments[3]);
+        int totalCount = warmupCount + rate * Integer.parseInt(arguments[4]);
+        List<Load> loads = new ArrayList<>();
+        loads.add(new Load(
+                key -> CompletableFuture.supplyAsync(() -> http.sendPayment(key), Thread::startVirtualThread),
+                new long[totalCount]));
+        if (arguments.length > 5) {
+            loads.add(new Load(openPlainSender(ClientConfig.read(Path.of(arguments[5]))), new long[totalCount]));
+        }
+        CountDownLatch remainingCount = new CountDownLatch(loads.size() * totalCount);
+        long startNanos = System.nanoTime();
+        for (int nextIndex = 0; nextIndex < totalCount; nextIndex++) {
+            int index = nextIndex;
+            long dueNanos = startNanos + index * 1_000_000_000L / rate;
+            while (System.nanoTime() < dueNanos) {
+                LockSupport.parkNanos(dueNanos - System.nanoTime());
+            }
+            for (Load load : loads) {
+                load.sender.apply(UUID.randomUUID().toString()).whenComplete((isFinal, failure) -> {
+                    load.latencyNanos[index] = failure == null && isFinal ? System.nanoTime() - dueNanos : FAILED;
+                    remainingCount.countDown();
+                });
+            }
+        }
+        remainingCount.await();
+        loads.forEach(load -> System.out.println(JsonDocuments.formatDocument(load.summarizeLatencies(warmupCount), false)));
+    }
+
+    private static Function<String, CompletableFuture<Boolean>> openPlainSender(ClientConfig config) {
+        ClientContext context = ClientContext.open(config);
+        Credentials credentials = config.readCredentials(CallerRole.GATEWAY);
+        GatewayStart start = GatewayStart.discover(context, credentials, Duration.ofSeconds(30));
+        Gateway gateway = Gateway.open(context, credentials, GatewaySettings.fromConfig(config), start, receipt -> {});
+        return key -> gateway.submit(Bytes.wrap(createPayload(key).getBytes(StandardCharsets.UTF_8)))
+                .outcome()
+                .thenApply(outcome -> outcome.status() == Outcome.Status.FINAL);
+    }
+
+    private static String createPayload(String key) {
+        return key + ".".repeat(PAYLOAD_BYTES - key.length());
+    }
+}

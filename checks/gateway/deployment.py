@@ -1,0 +1,114 @@
+"""Four validators, HTTP gateways and PostgreSQL servers as local processes in a temporary directory."""
+
+import contextlib
+import http.client
+import json
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+NAUSET = REPOSITORY_ROOT / "nauset"
+TIMEOUT_SECONDS = 180
+VALIDATOR_PORT_COUNT = 12
+
+
+def run_nauset(*arguments: object) -> str:
+    return subprocess.run([NAUSET, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout_seconds={TIMEOUT_SECONDS} while waiting until {description}")
+        time.sleep(0.05)
+
+
+class Server:
+    """A restartable process that listens on one loopback port."""
+
+    def __init__(self, port: int, command: list[object], log_file: Path, kill_signal: int):
+        self.port = port
+        self.command = list(map(str, command))
+        self.log_file = log_file
+        self.kill_signal = kill_signal
+        self.start_process()
+
+    def start_process(self) -> None:
+        with self.log_file.open("a") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def kill_process(self) -> None:
+        self.process.send_signal(self.kill_signal)
+        self.process.wait()
+
+
+def is_ready(gateway: Server) -> bool:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=1)) as connection:
+        try:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        except (OSError, http.client.HTTPException):
+            return False
+
+
+def try_sql(database: Server, sql: str) -> bool:
+    command = ["psql", "-X", "-h", "127.0.0.1", "-p", str(database.port), "-U", "nauset", "-c", sql, "postgres"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def format_journal_url(ports: list[int]) -> str:
+    return "jdbc:postgresql://" + ",".join(f"127.0.0.1:{port}" for port in ports) + "/postgres?user=nauset"
+
+
+class Deployment(contextlib.ExitStack):
+    """Leaving the context ends every process, and after a failure prints the ends of the servers' logs."""
+
+    def __init__(self, base_port: int):
+        super().__init__()
+        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="nauset-gateway-")))
+        self.cluster_directory = self.directory / "cluster"
+        self.state_directory = self.directory / "state"
+        self.base_port = base_port
+        self.next_port = base_port + VALIDATOR_PORT_COUNT
+        self.push(self.print_logs)
+
+    def start_cluster(self) -> None:
+        directory = self.cluster_directory
+        run_nauset("cluster", "init", "--dir", directory, "--validators", 4, "--gateways", 5, "--base-port", self.base_port)
+        self.callback(run_nauset, "cluster", "stop", "--dir", directory)
+        run_nauset("cluster", "start", "--dir", directory)
+
+    def allocate_port(self) -> int:
+        self.next_port += 1
+        return self.next_port - 1
+
+    def start_database(self, port: int, *source_port: int) -> Server:
+        command = [REPOSITORY_ROOT / "scripts/run-postgres", self.directory / f"postgres-{port}", port, *source_port]
+        # SIGQUIT is PostgreSQL's immediate shutdown, after which it recovers as from a crash.
+        database = self.start_server(port, command, signal.SIGQUIT)
+        wait_until("PostgreSQL accepts connections", lambda: try_sql(database, "SELECT 1"))
+        return database
+
+    def start_gateway(self, *options: str) -> Server:
+        port = self.allocate_port()
+        command: list[object] = [NAUSET, "gateway", "serve", "--config", self.cluster_directory / "gateways/0.toml"]
+        command += ["--state-dir", self.state_directory, "--listen", f"127.0.0.1:{port}", *options]
+        return self.start_server(port, command, signal.SIGKILL)
+
+    def start_server(self, port: int, command: list[object], kill_signal: int) -> Server:
+        server = Server(port, command, self.directory / f"{port}.log", kill_signal)
+        self.callback(server.kill_process)
+        return server
+
+    def read_entries(self) -> Iterator[dict]:
+        return map(json.loads, run_nauset("export", "--config", self.cluster_directory / "reader.toml").splitlines())
+
+    def print_logs(self, exception_type: object, exception: object, traceback: object) -> None:
+        if exception:
+            for log_file in sorted(self.directory.glob("*.log")):
+                print(f"--- {log_file.name}\n{log_file.read_text()[-3000:]}")

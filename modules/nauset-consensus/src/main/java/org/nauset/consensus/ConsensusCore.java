@@ -157,7 +157,12 @@ public final class ConsensusCore implements EpochCore {
 
         deliveries = new DeliveryTracker(context);
         fetcher = new UnitFetcher(
-                context, graph, pendingUnits, resolver, new ForkFetchPolicy(context, forks, alertSender), deliveries);
+                context,
+                graph,
+                pendingUnits,
+                resolver,
+                new ForkFetchPolicy(context, forks, alertSender, certificates),
+                deliveries);
         fetchServer = new FetchServer(context, graph, alertSender, certificates);
         beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
         orderer =
@@ -262,7 +267,10 @@ public final class ConsensusCore implements EpochCore {
                     handleForkProof(proof);
                 }
             }
-            case Alert alert -> alertSigner.handleAlert(peer, alert);
+            case Alert alert -> {
+                alertSigner.handleAlert(peer, alert);
+                alertSender.observeAlert(peer, alert);
+            }
             case AlertShare share -> alertSender.handleShare(peer, share);
             case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
             case ResharingMessage _ -> {}

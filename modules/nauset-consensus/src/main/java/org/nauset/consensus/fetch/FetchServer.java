@@ -70,7 +70,7 @@ public final class FetchServer {
         ports = context.ports();
         budget = new ServingBudget(
                 context.getValidatorCount(), ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
-        pusher = new UnitPusher(context, graph, budget);
+        pusher = new UnitPusher(context, graph, alertSender, budget);
     }
 
     public void handleRequest(int peer, FetchRequest request) {

@@ -272,7 +272,7 @@ public final class UnitFetcher {
                     .get(Math.floorMod(descentCount++, missing.pendingParents().size()));
             missing = resolver.findMissingParents(anchor);
         }
-        missing = forkPolicy.takeDueParents(anchor, missing);
+        missing = forkPolicy.takeDueParents(peer, anchor, missing);
         List<Slot> slots = missing.absentSlots().stream()
                 .filter(slot -> !isClaimed(slot) && nowMillis >= getFetchMillis(unit, slot))
                 .toList();

@@ -11,14 +11,15 @@ import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.message.AlertCertificate;
+import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * Sends other creators' units that a peer would otherwise fetch: those it has subscribed to, and the variants of a fork that
- * own units link. They are charged to the budget of fetch replies, so a liar obtains no more bytes by subscribing.
+ * Sends other creators' units that a peer would otherwise fetch: those it has subscribed to, and the own variants of a
+ * fork. They are charged to the budget of fetch replies, so a liar obtains no more bytes by subscribing.
  */
 final class UnitPusher {
     /** What the socket write of one unit costs. */
@@ -28,12 +29,14 @@ final class UnitPusher {
 
     private final CoreContext context;
     private final UnitGraph graph;
+    private final AlertSender alertSender;
     private final ServingBudget budget;
     private final List<BitSet> subscribersByCreator;
     /** The peers that were sent a variant and have not requested it since. */
     private final NavigableMap<UnitReference, BitSet> recipientsByVariant = new TreeMap<>();
 
-    UnitPusher(CoreContext context, UnitGraph graph, ServingBudget budget) {
+    UnitPusher(CoreContext context, UnitGraph graph, AlertSender alertSender, ServingBudget budget) {
+        this.alertSender = alertSender;
         this.context = context;
         this.graph = graph;
         this.budget = budget;
@@ -63,11 +66,16 @@ final class UnitPusher {
         for (int peer = peers.nextSetBit(0); peer >= 0; peer = peers.nextSetBit(peer + 1)) {
             if (peer != unit.getArrival().sourcePeer() && tryChargePeer(peer, encoded.getLength())) {
                 context.ports().network().sendEncoded(peer, message, encoded);
+                if (alertSender.linksForker(unit)) {
+                    context.ports()
+                            .network()
+                            .send(peer, new FetchReply(unit.getReference(), unit.getStrongParentDigests()));
+                }
             }
         }
     }
 
-    /** Sends the certificate of an own alert, followed by those of its units that the newest own units link. */
+    /** Sends the certificate of an own alert, and those of its recent units that a peer may lack. Colluders' units can link any of them. */
     void pushVariants(AlertCertificate certificate) {
         int ownIndex = context.getOwnIndex();
         long lowestRound = graph.getNewestRound(ownIndex) - AlertSender.RECENT_ROUND_COUNT;
@@ -75,8 +83,7 @@ final class UnitPusher {
         Bytes encodedCertificate = certificate.encode();
         BitSet certifiedPeers = new BitSet();
         for (UnitReference variant : certificate.alert().units()) {
-            AdmittedUnit unit =
-                    variant.round() >= lowestRound && isLinkedBy(ownIndex, variant) ? graph.findUnit(variant) : null;
+            AdmittedUnit unit = variant.round() >= lowestRound ? graph.findUnit(variant) : null;
             if (unit == null || !graph.isCached(unit)) {
                 continue;
             }
@@ -84,7 +91,10 @@ final class UnitPusher {
             Bytes encoded = message.encode();
             BitSet recipients = new BitSet();
             for (int peer = 0; peer < context.getValidatorCount(); peer++) {
-                if (!isLinkedBy(peer, variant) && tryChargePeer(peer, encoded.getLength())) {
+                if (peer != ownIndex
+                        && !isLinkedBy(peer, variant)
+                        && !alertSender.isListedBy(peer, variant)
+                        && tryChargePeer(peer, encoded.getLength())) {
                     if (!certifiedPeers.get(peer)) {
                         budget.addDebt(peer, encodedCertificate.getLength());
                         context.ports().network().sendEncoded(peer, certificate, encodedCertificate);

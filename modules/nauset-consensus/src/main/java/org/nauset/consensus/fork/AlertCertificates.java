@@ -2,6 +2,7 @@ package org.nauset.consensus.fork;
 
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class AlertCertificates {
     private final Map<AlertCertificate, Integer> unverified = new LinkedHashMap<>();
 
     private final BitSet forgingPeers = new BitSet();
+    private final Map<Integer, BitSet> pushedForkersByPeer = new HashMap<>();
     private boolean isVerifying;
 
     /** @param verdictListener runs after each verification, whatever its result */
@@ -63,6 +65,9 @@ public final class AlertCertificates {
 
     /** Verifies the certificate on a worker, if it lists a unit that needs one. */
     public void handleCertificate(int peer, AlertCertificate certificate) {
+        if (certificate.alert().sender() == peer) {
+            getPushedForkers(peer).or(certificate.alert().collectForkers());
+        }
         if (forgingPeers.get(peer)
                 || Collections.frequency(unverified.values(), peer) >= MAX_UNVERIFIED_PER_PEER
                 || !isNeeded(certificate)
@@ -100,6 +105,11 @@ public final class AlertCertificates {
             }
             return isObsolete;
         });
+    }
+
+    /** The forkers in the own certificates that peer has sent. */
+    BitSet getPushedForkers(int peer) {
+        return pushedForkersByPeer.computeIfAbsent(peer, _ -> new BitSet());
     }
 
     void storeCertificate(Digest alertDigest, AlertCertificate certificate) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class AlertSender {
     private final BitSet examinedForkers = new BitSet();
 
     private final BitSet unsyncedForkers = new BitSet();
+    private final NavigableMap<UnitReference, BitSet> listingPeers = new TreeMap<>();
     private final List<AlertCertificate> newCertificates = new ArrayList<>();
     /** By forker, until when peers are expected to push its units, once the own alert is certified. */
     private final long[] pushDeadlinesMillis;
@@ -115,6 +117,27 @@ public final class AlertSender {
         if (unit.getReference().creator() == context.getOwnIndex()) {
             broadcastParentList(unit, examinedForkers);
         }
+    }
+
+    /** True if a peer may need the unit's parent list. */
+    public boolean linksForker(AdmittedUnit unit) {
+        return unit.getHeader().strongParentCreators().intersects(examinedForkers);
+    }
+
+    /** A peer's alert shows which recent units need not be pushed to it. */
+    public void observeAlert(int peer, Alert alert) {
+        long lowestRound = graph.getNewestRound(context.getOwnIndex()) - RECENT_ROUND_COUNT;
+        listingPeers.headMap(new UnitReference(0, lowestRound, Digest.ZERO)).clear();
+        alert.units().reversed().stream()
+                .takeWhile(unit -> unit.round() >= lowestRound)
+                .filter(unit -> graph.findUnit(unit) != null)
+                .forEach(unit ->
+                        listingPeers.computeIfAbsent(unit, _ -> new BitSet()).set(peer));
+    }
+
+    public boolean isListedBy(int peer, UnitReference recentUnit) {
+        BitSet peers = listingPeers.get(recentUnit);
+        return peers != null && peers.get(peer);
     }
 
     /** True if an alert that should be certified by now lacks this peer's share. */

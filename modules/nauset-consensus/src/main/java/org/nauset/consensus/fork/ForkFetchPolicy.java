@@ -19,10 +19,13 @@ public final class ForkFetchPolicy {
     private final CoreContext context;
     private final ForkRegistry forks;
     private final AlertSender alerts;
+    private final AlertCertificates certificates;
     private long intervalEndMillis = Long.MIN_VALUE;
     private int listCount;
 
-    public ForkFetchPolicy(CoreContext context, ForkRegistry forks, AlertSender alerts) {
+    public ForkFetchPolicy(
+            CoreContext context, ForkRegistry forks, AlertSender alerts, AlertCertificates certificates) {
+        this.certificates = certificates;
         this.context = context;
         this.forks = forks;
         this.alerts = alerts;
@@ -32,9 +35,11 @@ public final class ForkFetchPolicy {
         return forks.isMuted(validatorIndex);
     }
 
-    /** Returns the part of missing to request now. */
-    public ParentResolver.MissingParents takeDueParents(PendingUnit unit, ParentResolver.MissingParents missing) {
-        BitSet pushedForkers = alerts.listPushedForkers();
+    /** Returns the part of missing to request from peer now. A peer pushes only what its own units need, and only once. */
+    public ParentResolver.MissingParents takeDueParents(
+            int peer, PendingUnit unit, ParentResolver.MissingParents missing) {
+        BitSet pushedForkers = unit.getHeader().creator() == peer ? alerts.listPushedForkers() : new BitSet();
+        pushedForkers.andNot(certificates.getPushedForkers(peer));
         return new ParentResolver.MissingParents(
                 missing.absentSlots().stream()
                         .filter(slot -> !pushedForkers.get(slot.creator()))

@@ -1,6 +1,7 @@
 package org.nauset.consensus.creation;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
@@ -18,7 +20,7 @@ import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Indexes the sequence numbers in the recent ancestors of own units, so that an own unit need not repeat them. Only
- * ancestors count: they are ordered no later than the own unit, and a forged copy in one exposes its creator. See
+ * ancestors count: they are ordered no later than the own unit. See
  * journal/duplicate-skipping.md.
  */
 public final class AncestorEnvelopes implements UnitAncestry {
@@ -32,23 +34,50 @@ public final class AncestorEnvelopes implements UnitAncestry {
     private static final int MAX_UNITS_PER_CREATOR = 3;
 
     /** Bounds the search for a copy. A copy beyond it only costs a duplicate. */
-    private static final int MAX_RANGES_PER_GATEWAY = 128;
+    private static final int MAX_CANDIDATES_PER_GATEWAY = 128;
 
-    /** @param rangeCount the length of the list from this range on */
-    private record SequenceRange(
-            long firstSequence,
-            long endSequence,
-            int rangeCount,
-            @Nullable SequenceRange next) {}
+    /** An envelope of an ancestor, in the list of its gateway. */
+    private final class Candidate {
+        final Envelope envelope;
+        final int creator;
+        final @Nullable Candidate next;
+        /** The length of the list from this candidate on. */
+        final int listLength;
+
+        private @Nullable Verdict verdict;
+
+        Candidate(Envelope envelope, int creator, @Nullable Candidate next) {
+            this.envelope = envelope;
+            this.creator = creator;
+            this.next = next;
+            listLength = next == null ? 1 : next.listLength + 1;
+        }
+
+        /** Checks at most one signature per candidate, and one invalid signature per creator. */
+        boolean isCopyOf(Envelope accepted) {
+            if (accepted.getFirstSequence() < envelope.getFirstSequence()
+                    || accepted.getEndSequence() > envelope.getEndSequence()
+                    || forgers.get(creator)) {
+                return false;
+            }
+            if (verdict == null) {
+                verdict = envelope.getEncoded().equals(accepted.getEncoded())
+                        ? Verdict.VALID
+                        : registry.verifyEnvelope(envelope);
+                forgers.set(creator, verdict == Verdict.INVALID);
+            }
+            return verdict == Verdict.VALID;
+        }
+    }
 
     /** The ancestors that one own unit has added. */
     private final class Generation implements Copy {
         final long round;
-        final Map<Digest, SequenceRange> rangesByGateway;
+        final Map<Digest, Candidate> candidatesByGateway;
 
         Generation(long round, int expectedGatewayCount) {
             this.round = round;
-            rangesByGateway = HashMap.newHashMap(expectedGatewayCount);
+            candidatesByGateway = HashMap.newHashMap(expectedGatewayCount);
         }
 
         @Override
@@ -56,28 +85,22 @@ public final class AncestorEnvelopes implements UnitAncestry {
             return !hasEpochEnded && graph.getCertifiedHeight() < round + ORDERING_DISTANCE;
         }
 
-        void addEnvelope(Envelope envelope) {
+        void addEnvelope(Envelope envelope, int creator) {
             if (!envelope.getKind().isRegistration()) {
-                rangesByGateway.compute(envelope.getClientId(), (_, next) -> {
-                    int rangeCount = next == null ? 1 : next.rangeCount() + 1;
-                    return rangeCount > MAX_RANGES_PER_GATEWAY
-                            ? next
-                            : new SequenceRange(
-                                    envelope.getFirstSequence(), envelope.getEndSequence(), rangeCount, next);
-                });
+                candidatesByGateway.compute(
+                        envelope.getClientId(),
+                        (_, next) -> next != null && next.listLength == MAX_CANDIDATES_PER_GATEWAY
+                                ? next
+                                : new Candidate(envelope, creator, next));
             }
         }
 
         boolean containsCopy(Envelope envelope) {
-            for (SequenceRange range = rangesByGateway.get(envelope.getClientId());
-                    range != null;
-                    range = range.next()) {
-                if (range.firstSequence() <= envelope.getFirstSequence()
-                        && envelope.getEndSequence() <= range.endSequence()) {
-                    return true;
-                }
+            Candidate candidate = candidatesByGateway.get(envelope.getClientId());
+            while (candidate != null && !candidate.isCopyOf(envelope)) {
+                candidate = candidate.next;
             }
-            return false;
+            return candidate != null;
         }
     }
 
@@ -88,6 +111,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     private final long[] indexedRounds;
 
     private final Deque<Generation> generations = new ArrayDeque<>();
+    private final BitSet forgers = new BitSet();
     private boolean hasEpochEnded;
     private UnitTime time = new UnitTime(0, 0, Long.MIN_VALUE);
 
@@ -106,11 +130,11 @@ public final class AncestorEnvelopes implements UnitAncestry {
                 round,
                 generations.isEmpty()
                         ? 0
-                        : generations.getLast().rangesByGateway.size());
+                        : generations.getLast().candidatesByGateway.size());
         while (generations.size() >= MAX_GENERATION_COUNT
                 || (!generations.isEmpty() && !generations.getFirst().isPending())) {
             // A held envelope may still refer to the generation.
-            generations.removeFirst().rangesByGateway.clear();
+            generations.removeFirst().candidatesByGateway.clear();
         }
         generations.add(generation);
         strongParents.forEach(parent -> addParent(parent, generation));
@@ -166,7 +190,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
         AdmittedUnit unit = isFaulty.test(creator) ? null : graph.findUnit(parent);
         while (unit != null && unit.getReference().round() > skippedRound) {
             if (graph.isCached(unit)) {
-                graph.loadEnvelopes(unit).forEach(generation::addEnvelope);
+                graph.loadEnvelopes(unit).forEach(envelope -> generation.addEnvelope(envelope, creator));
             }
             unit = unit.getHeader().strongParentCreators().get(creator)
                     ? graph.findFirstUnit(unit.getReference().round() - 1, creator)

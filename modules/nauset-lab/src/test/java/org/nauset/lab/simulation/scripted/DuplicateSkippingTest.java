@@ -59,10 +59,10 @@ class DuplicateSkippingTest {
     }
 
     @Test
-    void forgedCopyDelaysAnEnvelopeByAFewRoundsAndOnlyOnce() {
+    void forgedCopyDelaysNoEnvelope() {
         long firstRound = raceForgedCopies(0);
         assertThat(listFinalSequences()).hasSize(49);
-        assertThat(inclusionRounds.getLast()).isBetween(firstRound + 2, firstRound + 8);
+        assertThat(inclusionRounds).containsExactly(firstRound + 1);
 
         long secondRound = raceForgedCopies(50);
         assertThat(listFinalSequences()).hasSize(98);

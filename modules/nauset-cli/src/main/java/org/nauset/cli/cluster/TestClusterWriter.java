@@ -112,16 +112,37 @@ public final class TestClusterWriter {
             NetworkAddress metricsAddress,
             Map<String, ?> extraSettings) {
         DealtCluster.MemberSecrets secrets = cluster.memberSecrets().get(validatorIndex);
+        writeFilesWithoutShares(
+                layout, cluster.genesis(), validatorIndex, secrets.validatorSeed(), metricsAddress, extraSettings);
+        Path keyDirectory = layout.getValidatorKeyDirectory(validatorIndex);
+        writeKey(keyDirectory.resolve("beacon-share.key"), secrets.beaconShare());
+        writeKey(keyDirectory.resolve("checkpoint-share.key"), secrets.checkpointShare());
+
+        Activation activation = Activation.createUnapproved(cluster.genesis());
+        for (int index = 0; index < cluster.genesis().getQuorumSize(); index++) {
+            SigningKey memberKey = Ed25519Keys.createSigningKey(
+                    cluster.memberSecrets().get(index).memberSeed().toByteArray());
+            activation = activation.addApproval(index, activation.computeApproval(memberKey));
+        }
+        activation.writeFile(layout.getValidatorDirectory(validatorIndex));
+    }
+
+    /** Writes what a validator needs that joins in a later epoch: its key, its TLS identity and validator.toml. */
+    public static void writeFilesWithoutShares(
+            ClusterLayout layout,
+            Genesis genesis,
+            int validatorIndex,
+            Bytes validatorSeed,
+            NetworkAddress metricsAddress,
+            Map<String, ?> extraSettings) {
         // The key files and the data directory have the default names of validator.toml.
         Path keyDirectory = layout.getValidatorKeyDirectory(validatorIndex);
         TextFiles.createDirectories(keyDirectory);
-        writeKey(keyDirectory.resolve("validator.key"), secrets.validatorSeed());
-        writeKey(keyDirectory.resolve("beacon-share.key"), secrets.beaconShare());
-        writeKey(keyDirectory.resolve("checkpoint-share.key"), secrets.checkpointShare());
+        writeKey(keyDirectory.resolve("validator.key"), validatorSeed);
         TlsIdentity.generate(
-                        cluster.genesis().computeSigningContext(),
+                        genesis.computeSigningContext(),
                         validatorIndex,
-                        Ed25519Keys.createSigningKey(secrets.validatorSeed().toByteArray()))
+                        Ed25519Keys.createSigningKey(validatorSeed.toByteArray()))
                 .write(keyDirectory.resolve("tls.pem"));
 
         Path configFile = layout.getValidatorConfigFile(validatorIndex);
@@ -131,14 +152,6 @@ public final class TestClusterWriter {
         settings.put("metrics_listen_address", metricsAddress);
         settings.putAll(extraSettings);
         ConfigFile.write(configFile, settings);
-
-        Activation activation = Activation.createUnapproved(cluster.genesis());
-        for (int index = 0; index < cluster.genesis().getQuorumSize(); index++) {
-            SigningKey memberKey = Ed25519Keys.createSigningKey(
-                    cluster.memberSecrets().get(index).memberSeed().toByteArray());
-            activation = activation.addApproval(index, activation.computeApproval(memberKey));
-        }
-        activation.writeFile(layout.getValidatorDirectory(validatorIndex));
     }
 
     private void writeClient(Path configFile, Path keyFile, int clientIndex) {

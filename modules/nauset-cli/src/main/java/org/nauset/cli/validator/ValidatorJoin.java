@@ -64,8 +64,11 @@ public final class ValidatorJoin {
 
     /** Stores a new validator key beside the shares. The running validator uses it once a change lists it. */
     public static SigningKey addReplacementKey(Path epochKeyDirectory) {
+        return addReplacementKey(epochKeyDirectory, new DirectorySecretStore(epochKeyDirectory).generateSeed());
+    }
+
+    public static SigningKey addReplacementKey(Path epochKeyDirectory, Bytes seed) {
         SecretStore store = new DirectorySecretStore(epochKeyDirectory);
-        Bytes seed = store.generateSeed();
         SignatureSchemes schemes = new NativeSignatureSchemes();
         return new EpochSecrets(store, schemes, schemes.createEd25519Key(seed.toByteArray()), null)
                 .addValidatorKey(seed);

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nauset.lab.history.ReaderHistory;
+import org.nauset.lab.history.ReconfigurationResult;
 import org.nauset.lab.history.ShardHistory;
 import org.nauset.lab.history.ViolationLog;
 import org.nauset.lab.history.Violations;
@@ -50,7 +51,7 @@ public final class MergeCommand implements Callable<Integer> {
      *     {@link #UNFINISHED_EXIT_CODE} or 0
      */
     public static int mergeResults(Scenario scenario, Path resultsDirectory) {
-        Set<Integer> honestValidators = IntStream.range(0, scenario.validatorCount())
+        Set<Integer> honestValidators = IntStream.range(0, scenario.countAllValidators())
                 .filter(scenario::isHonest)
                 .boxed()
                 .collect(Collectors.toSet());
@@ -67,6 +68,8 @@ public final class MergeCommand implements Callable<Integer> {
                         hasRetention)
                 .checkHistory(history, hasFinalQuorum, violationLog);
         checkReaders(scenario, history.readers(), violationLog);
+        List<ReconfigurationResult> reconfigurations = ReconfigurationResult.FILES.readResults(resultsDirectory);
+        checkReconfigurations(scenario, reconfigurations, violationLog);
         checkShards(scenario, shards, history.shards(), violationLog);
 
         Violations violations = violationLog.getViolations();
@@ -77,6 +80,7 @@ public final class MergeCommand implements Callable<Integer> {
                         scenario,
                         measurements,
                         history,
+                        reconfigurations,
                         new RunSummary.Verdict(violations, hasFinalQuorum, uncheckedGatewayCount)),
                 false);
         TextFiles.writeText(resultsDirectory.resolve("summary.json"), summary + "\n");
@@ -97,6 +101,21 @@ public final class MergeCommand implements Callable<Integer> {
             return UNFINISHED_EXIT_CODE;
         }
         return 0;
+    }
+
+    private static void checkReconfigurations(
+            Scenario scenario, List<ReconfigurationResult> results, ViolationLog violations) {
+        int expectedCount = scenario.planMembership().reconfigurations().size();
+        if (results.size() != expectedCount) {
+            violations.addViolation(
+                    "there are results of reconfigurationCount=%d; expected %d", results.size(), expectedCount);
+        }
+        for (ReconfigurationResult result : results) {
+            if (!result.failure().isEmpty() && scenario.keepsQuorum()) {
+                violations.addViolation(
+                        "reconfigure at_seconds=%s did not complete: %s", result.atSeconds(), result.failure());
+            }
+        }
     }
 
     private static void checkReaders(Scenario scenario, List<ReaderHistory> readers, ViolationLog violations) {

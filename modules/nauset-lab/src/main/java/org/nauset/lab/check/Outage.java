@@ -28,7 +28,7 @@ record Outage(double fromSeconds, double untilSeconds, boolean hasRestart) {
     }
 
     static List<Outage> findOutages(Scenario scenario, List<ValidatorReport> reports) {
-        List<List<Outage>> validatorOutages = IntStream.range(0, scenario.validatorCount())
+        List<List<Outage>> validatorOutages = IntStream.range(0, scenario.countAllValidators())
                 .mapToObj(index -> listValidatorOutages(scenario, index, reports))
                 .toList();
         TreeSet<Double> changeSeconds = new TreeSet<>();
@@ -38,14 +38,16 @@ record Outage(double fromSeconds, double untilSeconds, boolean hasRestart) {
         List<Outage> outages = new ArrayList<>();
         Outage current = null;
         for (double seconds : changeSeconds) {
-            List<Outage> active = validatorOutages.stream()
+            List<Integer> members = scenario.planMembership().listMembersAt(seconds);
+            List<Outage> active = members.stream()
+                    .map(validatorOutages::get)
                     .flatMap(own -> own.stream()
                             .filter(outage -> outage.fromSeconds <= seconds && seconds < outage.untilSeconds)
                             .limit(1))
                     .toList();
             boolean hasRestart =
                     (current != null && current.hasRestart) || active.stream().anyMatch(Outage::hasRestart);
-            if (active.size() > Genesis.computeFaultBound(scenario.validatorCount())) {
+            if (active.size() > Genesis.computeFaultBound(members.size())) {
                 current = new Outage(current == null ? seconds : current.fromSeconds, seconds, hasRestart);
             } else if (current != null) {
                 outages.add(new Outage(current.fromSeconds, seconds, current.hasRestart));

@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.history.OrderDigest;
+import org.nauset.lab.history.ReconfigurationResult;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.Outcomes;
 import org.nauset.lab.scenario.Fault;
@@ -43,7 +45,11 @@ final class RunSummary {
     }
 
     static ObjectNode createSummary(
-            Scenario scenario, RunMeasurements measurements, RunHistory history, Verdict verdict) {
+            Scenario scenario,
+            RunMeasurements measurements,
+            RunHistory history,
+            List<ReconfigurationResult> reconfigurations,
+            Verdict verdict) {
         RunSummary summary = new RunSummary(scenario, measurements, history);
         summary.addTotals();
         summary.root
@@ -52,6 +58,7 @@ final class RunSummary {
                 .put("ended_without_quorum", !verdict.hasFinalQuorum())
                 .put("unchecked_gateway_count", verdict.uncheckedGatewayCount());
         summary.addValidators(history);
+        summary.addEpochs(history.reports(), reconfigurations);
         summary.addCoverage(history.orders());
         summary.addPhases();
         summary.addOutages(history.reports());
@@ -110,6 +117,21 @@ final class RunSummary {
         }
     }
 
+    private void addEpochs(List<ValidatorReport> reports, List<ReconfigurationResult> results) {
+        root.put(
+                "final_epoch",
+                reports.stream().mapToInt(ValidatorReport::finalEpoch).max().orElse(0));
+        results.stream()
+                .filter(result -> result.failure().isEmpty())
+                .sorted(Comparator.comparingInt(ReconfigurationResult::epoch))
+                .forEach(result -> root.withArrayProperty("reconfigurations")
+                        .addObject()
+                        .put("epoch", result.epoch())
+                        .put("approved_seconds", roundValue(result.approvedSeconds()))
+                        .put("completed_seconds", roundValue(result.endSeconds()))
+                        .putPOJO("absent_validators", result.absentValidators()));
+    }
+
     private void addCoverage(List<OrderDigest> orders) {
         long endPosition =
                 orders.stream().mapToLong(OrderDigest::endPosition).max().orElse(0);
@@ -117,7 +139,7 @@ final class RunSummary {
         ArrayNode partialOrders = root.putArray("partially_checked_validators");
         Map<Integer, Long> entryCounts = new HashMap<>();
         orders.forEach(order -> entryCounts.put(order.validatorIndex(), order.countEntries()));
-        for (int validatorIndex = 0; validatorIndex < scenario.validatorCount(); validatorIndex++) {
+        for (int validatorIndex = 0; validatorIndex < scenario.countAllValidators(); validatorIndex++) {
             long entryCount = entryCounts.getOrDefault(validatorIndex, 0L);
             if (scenario.isHonest(validatorIndex) && entryCount < endPosition) {
                 partialOrders.addObject().put("validator", validatorIndex).put("entry_count", entryCount);

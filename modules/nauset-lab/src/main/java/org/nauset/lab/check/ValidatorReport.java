@@ -16,6 +16,7 @@ import org.nauset.lab.history.ResultFiles;
 public record ValidatorReport(
         int validatorIndex,
         boolean isRunning,
+        int finalEpoch,
         long maxLiveHeapBytes,
         List<CpuInterval> cpuIntervals,
         List<Integer> mutedValidators,

@@ -9,15 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.aot.AotCacheWriter;
 import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.TestClusterWriter;
+import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.process.Directories;
 import org.nauset.lab.process.MetricsSample;
 import org.nauset.lab.process.ValidatorSetup;
@@ -29,7 +28,6 @@ import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
-import org.nauset.protocol.genesis.GenesisMember;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -127,17 +125,19 @@ public final class HostCommand implements Callable<Integer> {
     private int runValidator(Scenario scenario, Path scenarioFile, FaultClock clock)
             throws IOException, InterruptedException {
         DealtCluster cluster = PreparedCluster.read(clusterDirectory, scenario);
+        ValidatorAddresses addresses = PreparedCluster.readAddresses(clusterDirectory, cluster.genesis(), scenario)
+                .get(validatorIndex);
         ValidatorSetup setup = new ValidatorSetup(
                 scenario,
                 scenarioFile,
                 clusterDirectory,
                 validatorIndex,
                 new ClusterLayout(dataDirectory.resolve(getRunDirectoryPrefix() + startUnixSeconds)),
-                PreparedCluster.getMetricsAddress(cluster.genesis(), validatorIndex),
+                addresses.metricsAddress(),
                 ValidatorSetup.resolveOutputDirectory(outputDirectory, validatorIndex),
                 jvmOptions,
                 restartsAfterCrash);
-        installValidator(setup, cluster);
+        installValidator(setup, cluster, addresses);
         prepareAotCache(scenario);
         boolean hasFailed;
         try (ValidatorSupervisor supervisor = new ValidatorSupervisor(setup, clock)) {
@@ -153,9 +153,9 @@ public final class HostCommand implements Callable<Integer> {
     }
 
     private void checkOptions(Scenario scenario, FaultClock clock) {
-        if (validatorIndex < 0 || validatorIndex >= scenario.validatorCount()) {
+        if (validatorIndex < 0 || validatorIndex >= scenario.countAllValidators()) {
             throw new CommandException(
-                    "--index=%s; expected 0 to %s".formatted(validatorIndex, scenario.validatorCount() - 1));
+                    "--index=%s; expected 0 to %s".formatted(validatorIndex, scenario.countAllValidators() - 1));
         }
         if (clock.getFaultTimeSeconds() > scenario.load().getDrainEndSeconds()) {
             throw new CommandException(
@@ -184,7 +184,8 @@ public final class HostCommand implements Callable<Integer> {
     }
 
     /** Keys and configuration are written on every start, because a power loss may have damaged them. */
-    private void installValidator(ValidatorSetup setup, DealtCluster cluster) throws IOException {
+    private void installValidator(ValidatorSetup setup, DealtCluster cluster, ValidatorAddresses addresses)
+            throws IOException {
         ClusterLayout layout = setup.layout();
         Path installedMarker = layout.directory().resolve("installed");
         boolean isFirstStart = !Files.exists(installedMarker);
@@ -198,27 +199,23 @@ public final class HostCommand implements Callable<Integer> {
             Files.createDirectories(layout.directory());
         }
         GenesisFile.write(layout.getGenesisFile(), cluster.genesis());
-        for (String name : List.of("validator.key", "beacon-share.key", "checkpoint-share.key", "tls.pem")) {
-            Files.deleteIfExists(layout.getValidatorKeyDirectory(validatorIndex).resolve(name));
-        }
-        TestClusterWriter.writeValidatorFiles(
-                layout, cluster, validatorIndex, setup.metricsAddress(), createSettings(setup.scenario(), cluster));
+        ValidatorFiles.writeFiles(
+                layout,
+                new ScenarioKeys(cluster, setup.scenario().planMembership()),
+                validatorIndex,
+                new ValidatorAddresses(
+                        toListenAddress(addresses.peerAddress()),
+                        toListenAddress(addresses.clientAddress()),
+                        addresses.metricsAddress()),
+                setup.scenario().validatorSettings());
         if (isFirstStart && !hasEmptyDisk) {
             TestClusterWriter.initializeStore(layout, cluster.genesis(), validatorIndex);
         }
         Directories.createMarkerFile(installedMarker);
     }
 
-    private Map<String, Object> createSettings(Scenario scenario, DealtCluster cluster) {
-        Map<String, Object> settings = new LinkedHashMap<>(scenario.validatorSettings());
-        if (listenHost != null) {
-            GenesisMember member = cluster.genesis().members().get(validatorIndex);
-            int peerPort = NetworkAddress.parse(member.peerAddress()).port();
-            int clientPort = NetworkAddress.parse(member.clientAddress()).port();
-            settings.put("peer_listen_address", new NetworkAddress(listenHost, peerPort));
-            settings.put("client_listen_address", new NetworkAddress(listenHost, clientPort));
-        }
-        return settings;
+    private NetworkAddress toListenAddress(NetworkAddress address) {
+        return listenHost == null ? address : new NetworkAddress(listenHost, address.port());
     }
 
     private void waitUntilDrained(ValidatorSupervisor supervisor, ResultCollector collector, FaultClock clock)

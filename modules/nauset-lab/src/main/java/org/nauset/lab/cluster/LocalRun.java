@@ -62,6 +62,7 @@ final class LocalRun implements AutoCloseable {
     private final List<ResultCollector> collectors = new ArrayList<>();
 
     private @Nullable LinkPlan linkPlan;
+    private List<ValidatorAddresses> addresses = List.of();
     private boolean isClosed;
 
     LocalRun(Scenario scenario, Path scenarioFile, Path outputDirectory, Path workDirectory, int recordStride)
@@ -82,23 +83,24 @@ final class LocalRun implements AutoCloseable {
                 new ChildProcesses(outputDirectory.resolve("load"), JvmSizing.createLoadOptions(shardConnectionCount));
     }
 
-    /** Returns when every validator is ready. */
+    /** Returns when every validator of the genesis is ready. */
     void startCluster(@Nullable Integer requestedBasePort, List<String> extraJvmOptions)
             throws IOException, InterruptedException {
-        int validatorPortCount = ValidatorAddresses.PORTS_PER_VALIDATOR * scenario.validatorCount();
-        List<String> jvmOptions = new ArrayList<>(JvmSizing.createValidatorOptions(scenario.validatorCount()));
+        int validatorPortCount = ValidatorAddresses.PORTS_PER_VALIDATOR * scenario.countAllValidators();
+        List<String> jvmOptions = new ArrayList<>(JvmSizing.createValidatorOptions(scenario.countAllValidators()));
         jvmOptions.addAll(extraJvmOptions);
         int basePort =
                 requestedBasePort != null ? requestedBasePort : LoopbackPorts.reservePorts(validatorPortCount + 1);
         DealtCluster cluster = writeCluster(basePort, basePort + validatorPortCount);
         startEmulators();
-        LOGGER.info("starting validatorCount={} from basePort={}", scenario.validatorCount(), basePort);
-        for (int validatorIndex = 0; validatorIndex < scenario.validatorCount(); validatorIndex++) {
-            startValidator(cluster, validatorIndex, jvmOptions);
+        LOGGER.info("starting validatorCount={} from basePort={}", scenario.countAllValidators(), basePort);
+        for (int validatorIndex = 0; validatorIndex < scenario.countAllValidators(); validatorIndex++) {
+            startValidator(validatorIndex, jvmOptions);
         }
+        List<ValidatorSupervisor> initialSupervisors = supervisors.subList(0, scenario.validatorCount());
         ValidatorProcesses.waitUntil(
-                () -> hasValidatorFailed() || supervisors.stream().allMatch(LocalRun::isReady), START_TIMEOUT);
-        for (ValidatorSupervisor supervisor : supervisors) {
+                () -> hasValidatorFailed() || initialSupervisors.stream().allMatch(LocalRun::isReady), START_TIMEOUT);
+        for (ValidatorSupervisor supervisor : initialSupervisors) {
             if (hasValidatorFailed() ? supervisor.hasFailed() : !isReady(supervisor)) {
                 throw new CommandException("validator=%s did not become ready; see %s"
                         .formatted(
@@ -176,19 +178,24 @@ final class LocalRun implements AutoCloseable {
         if (LinkPlan.isEmulationNeeded(scenario)) {
             linkPlan = new LinkPlan(scenario, linkPort);
         }
-        List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
-                scenario.validatorCount(), List.of(ValidatorAddresses.LOOPBACK_HOST), basePort);
+        addresses = ValidatorAddresses.assignAddresses(
+                scenario.countAllValidators(), List.of(ValidatorAddresses.LOOPBACK_HOST), basePort);
         // The prepared genesis file is also the genesis file of the layout.
         PreparedCluster.write(workDirectory, scenario, addresses);
         DealtCluster cluster = PreparedCluster.read(workDirectory, scenario);
         ClusterLayout layout = new ClusterLayout(workDirectory);
-        IntStream.range(0, scenario.validatorCount()).parallel().forEach(validatorIndex -> {
-            TestClusterWriter.writeValidatorFiles(
-                    layout,
-                    cluster,
-                    validatorIndex,
-                    addresses.get(validatorIndex).metricsAddress(),
-                    createValidatorSettings(validatorIndex));
+        ScenarioKeys keys = new ScenarioKeys(cluster, scenario.planMembership());
+        IntStream.range(0, addresses.size()).parallel().forEach(validatorIndex -> {
+            try {
+                ValidatorFiles.writeFiles(
+                        layout,
+                        keys,
+                        validatorIndex,
+                        addresses.get(validatorIndex),
+                        createValidatorSettings(validatorIndex));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             TestClusterWriter.initializeStore(layout, cluster.genesis(), validatorIndex);
         });
         return cluster;
@@ -196,7 +203,7 @@ final class LocalRun implements AutoCloseable {
 
     private Map<String, Object> createValidatorSettings(int validatorIndex) {
         Map<String, Object> settings = new LinkedHashMap<>(scenario.validatorSettings());
-        for (int peerIndex = 0; linkPlan != null && peerIndex < scenario.validatorCount(); peerIndex++) {
+        for (int peerIndex = 0; linkPlan != null && peerIndex < scenario.countAllValidators(); peerIndex++) {
             if (peerIndex != validatorIndex) {
                 settings.put("peer_addresses." + peerIndex, linkPlan.getPeerAddress(validatorIndex, peerIndex));
             }
@@ -218,8 +225,7 @@ final class LocalRun implements AutoCloseable {
         emulators.waitUntilReady(START_TIMEOUT);
     }
 
-    private synchronized void startValidator(DealtCluster cluster, int validatorIndex, List<String> jvmOptions)
-            throws IOException {
+    private synchronized void startValidator(int validatorIndex, List<String> jvmOptions) throws IOException {
         checkNotClosed();
         ValidatorSetup setup = new ValidatorSetup(
                 scenario,
@@ -227,7 +233,7 @@ final class LocalRun implements AutoCloseable {
                 workDirectory,
                 validatorIndex,
                 new ClusterLayout(workDirectory),
-                PreparedCluster.getMetricsAddress(cluster.genesis(), validatorIndex),
+                addresses.get(validatorIndex).metricsAddress(),
                 ValidatorSetup.resolveOutputDirectory(outputDirectory, validatorIndex),
                 jvmOptions,
                 false);
@@ -247,11 +253,11 @@ final class LocalRun implements AutoCloseable {
                 "--part-count=" + partCount));
         LinkPlan plan = linkPlan;
         if (plan != null) {
-            List<String> addresses = IntStream.range(0, scenario.validatorCount())
+            List<String> lines = IntStream.range(0, scenario.countAllValidators())
                     .mapToObj(validatorIndex ->
                             plan.getClientAddress(site, validatorIndex).toString())
                     .toList();
-            arguments.add("--addresses=" + Files.write(workDirectory.resolve("addresses-" + site + ".txt"), addresses));
+            arguments.add("--addresses=" + Files.write(workDirectory.resolve("addresses-" + site + ".txt"), lines));
         }
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
             List<Object> partArguments = new ArrayList<>(arguments);

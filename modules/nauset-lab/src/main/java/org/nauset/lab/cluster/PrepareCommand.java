@@ -41,7 +41,7 @@ public final class PrepareCommand implements Callable<Integer> {
         PreparedCluster.write(
                 outputDirectory,
                 scenario,
-                ValidatorAddresses.assignAddresses(scenario.validatorCount(), HostsFile.read(hostsFile), basePort));
+                ValidatorAddresses.assignAddresses(scenario.countAllValidators(), HostsFile.read(hostsFile), basePort));
         return 0;
     }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
@@ -24,7 +25,7 @@ import org.nauset.protocol.genesis.Genesis;
 
 /**
  * A directory of three files that holds a test cluster: its genesis, all of its secret keys and a default scenario.
- * It serves every scenario with the same validator count and at most as many gateways.
+ * It serves every scenario with the same validator count and at most as many gateways and added validators.
  */
 public final class PreparedCluster {
     /** 400,000 gateways at 67 bytes each. */
@@ -32,14 +33,22 @@ public final class PreparedCluster {
 
     private PreparedCluster() {}
 
-    record Secrets(List<DealtCluster.MemberSecrets> memberSecrets, List<Bytes> clientSeeds) {}
+    /** @param addedPeerAddresses of the validators that are not in the genesis file */
+    record Secrets(
+            List<DealtCluster.MemberSecrets> memberSecrets, List<Bytes> clientSeeds, List<String> addedPeerAddresses) {}
 
     public static Path getScenarioFile(Path directory) {
         return directory.resolve("scenario.json");
     }
 
     /** Deals new keys and replaces an earlier cluster in {@code directory}. */
-    public static void write(Path directory, Scenario scenario, List<ValidatorAddresses> addresses) throws IOException {
+    public static void write(Path directory, Scenario scenario, List<ValidatorAddresses> allAddresses)
+            throws IOException {
+        List<ValidatorAddresses> addresses = allAddresses.subList(0, scenario.validatorCount());
+        List<String> addedAddresses = allAddresses.stream()
+                .skip(addresses.size())
+                .map(address -> address.peerAddress().toString())
+                .toList();
         DealtCluster cluster = DealtCluster.dealCluster(
                 System.currentTimeMillis(),
                 scenario.parameters(),
@@ -57,7 +66,8 @@ public final class PreparedCluster {
         Files.deleteIfExists(getSecretsFile(directory));
         TextFiles.writeSecretText(
                 getSecretsFile(directory),
-                JsonDocuments.formatDocument(new Secrets(cluster.memberSecrets(), cluster.clientSeeds()), false));
+                JsonDocuments.formatDocument(
+                        new Secrets(cluster.memberSecrets(), cluster.clientSeeds(), addedAddresses), false));
         ScenarioFile.write(getScenarioFile(directory), scenario);
     }
 
@@ -75,6 +85,13 @@ public final class PreparedCluster {
                                     scenario.gatewayCount(),
                                     genesis.members().size(),
                                     preparedGatewayCount));
+        }
+        int addedCount = scenario.countAllValidators() - scenario.validatorCount();
+        if (addedCount > secrets.addedPeerAddresses().size()) {
+            throw new ConfigException(
+                    directory,
+                    "the scenario has added_count=%s in all; expected at most %s"
+                            .formatted(addedCount, secrets.addedPeerAddresses().size()));
         }
         return adaptCluster(new DealtCluster(genesis, secrets.memberSecrets(), secrets.clientSeeds()), scenario);
     }
@@ -97,7 +114,10 @@ public final class PreparedCluster {
             Bytes publicKey = genesis.initialClients().get(clients.size()).publicKey();
             clients.add(new ClientIdentity(ClientRole.GATEWAY, memberIndex, publicKey));
         }
-        clients.add(genesis.initialClients().get(cluster.getGatewayCount()));
+        clients.add(new ClientIdentity(
+                ClientRole.READER,
+                scenario.planMembership().listPermanentMembers().getFirst(),
+                genesis.initialClients().get(cluster.getGatewayCount()).publicKey()));
         List<Integer> readerMembers = scenario.computeReaderMembers();
         for (int index = 0; index < readerMembers.size(); index++) {
             byte[] publicKey = Ed25519Keys.derivePublicKey(deriveReaderSeed(cluster.getReaderSeed(), index));
@@ -118,12 +138,29 @@ public final class PreparedCluster {
                 clientSeeds);
     }
 
-    /** Returns the loopback address of a validator's metrics, whose port follows its client port. */
-    static NetworkAddress getMetricsAddress(Genesis genesis, int validatorIndex) {
-        int clientPort = NetworkAddress.parse(
-                        genesis.members().get(validatorIndex).clientAddress())
-                .port();
-        return new NetworkAddress(ValidatorAddresses.LOOPBACK_HOST, clientPort + 1);
+    /** By validator index, added validators included. A validator has three consecutive ports. */
+    public static List<ValidatorAddresses> readAddresses(Path directory, Genesis genesis, Scenario scenario) {
+        Stream<ValidatorAddresses> initial = genesis.members().stream()
+                .map(member -> createAddresses(
+                        NetworkAddress.parse(member.peerAddress()), NetworkAddress.parse(member.clientAddress())));
+        List<String> addedAddresses = scenario.countAllValidators() > genesis.getValidatorCount()
+                ? readSecrets(getSecretsFile(directory)).addedPeerAddresses()
+                : List.of();
+        return Stream.concat(
+                        initial,
+                        addedAddresses.stream()
+                                .map(NetworkAddress::parse)
+                                .map(address -> createAddresses(
+                                        address, new NetworkAddress(address.host(), address.port() + 1))))
+                .limit(scenario.countAllValidators())
+                .toList();
+    }
+
+    private static ValidatorAddresses createAddresses(NetworkAddress peerAddress, NetworkAddress clientAddress) {
+        return new ValidatorAddresses(
+                peerAddress,
+                clientAddress,
+                new NetworkAddress(ValidatorAddresses.LOOPBACK_HOST, clientAddress.port() + 1));
     }
 
     private static Secrets readSecrets(Path file) {

@@ -38,7 +38,7 @@ final class ResultCollector {
 
     /** Reads the order so far, so that {@link #collectResults} has only later blocks to read. */
     void prefetchOrder() {
-        if (isHonest() && supervisor.isRunning()) {
+        if (isHonest() && servesOrder()) {
             try {
                 getReader().readNewBlocks(STATUS_TIMEOUT);
             } catch (ClientException e) {
@@ -51,7 +51,7 @@ final class ResultCollector {
         if (!isHonest()) {
             return;
         }
-        boolean isRunning = supervisor.isRunning();
+        boolean isRunning = servesOrder();
         try (orderRecord;
                 OrderReader openReader = getReader()) {
             if (isRunning) {
@@ -61,6 +61,10 @@ final class ResultCollector {
             reportFailure(e);
         }
         supervisor.createReport(isRunning).write(resultsDirectory);
+    }
+
+    private boolean servesOrder() {
+        return supervisor.isRunning() && !supervisor.isOutsideCommittee();
     }
 
     private boolean isHonest() {
@@ -73,9 +77,11 @@ final class ResultCollector {
 
     private OrderReader getReader() {
         if (reader == null) {
-            String address =
-                    cluster.genesis().members().get(setup.validatorIndex()).clientAddress();
-            reader = new OrderReader(cluster, setup.validatorIndex(), NetworkAddress.parse(address));
+            NetworkAddress address = PreparedCluster.readAddresses(
+                            setup.preparedDirectory(), cluster.genesis(), setup.scenario())
+                    .get(setup.validatorIndex())
+                    .clientAddress();
+            reader = new OrderReader(cluster, setup.validatorIndex(), address);
             if (orderRecord != null) {
                 reader.setBlockObserver(orderRecord::writeBlock);
             }

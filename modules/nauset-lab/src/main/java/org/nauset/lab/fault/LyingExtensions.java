@@ -1,10 +1,9 @@
 package org.nauset.lab.fault;
 
 import io.grpc.ServerInterceptor;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.ValidatorKeys;
@@ -12,13 +11,14 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.lab.adversary.Adversary;
 import org.nauset.lab.adversary.MemberAccess;
+import org.nauset.lab.cluster.ScenarioKeys;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Member;
 
 /** Adds the lying actions to a validator's other faults. All liars know one another's validator keys. */
 final class LyingExtensions extends FaultExtensions {
@@ -27,20 +27,14 @@ final class LyingExtensions extends FaultExtensions {
 
     LyingExtensions(Scenario scenario, int validatorIndex, FaultClock clock, DealtCluster cluster) {
         super(scenario, validatorIndex, clock);
-        Map<Integer, SigningKey> colluderKeys = new HashMap<>();
-        for (int index = 0; index < scenario.validatorCount(); index++) {
-            if (!scenario.isHonest(index)) {
-                byte[] seed = cluster.memberSecrets().get(index).validatorSeed().toByteArray();
-                colluderKeys.put(index, Ed25519Keys.createSigningKey(seed));
-            }
-        }
-        byte[] memberSeed =
-                cluster.memberSecrets().get(validatorIndex).memberSeed().toByteArray();
+        ScenarioKeys keys = new ScenarioKeys(cluster, scenario.planMembership());
         adversaryFactory = epoch -> new Adversary(
                 epoch,
                 validatorIndex,
-                colluderKeys,
-                new MemberAccess(Ed25519Keys.createSigningKey(memberSeed), Ed25519Keys::createSigningKey, (_, _) -> {}),
+                epoch.getCommittee().members().stream()
+                        .filter(member -> !scenario.isHonest(member.memberIndex()))
+                        .collect(Collectors.toMap(Member::memberIndex, keys::findValidatorKey)),
+                new MemberAccess(keys.createMemberKey(validatorIndex), Ed25519Keys::createSigningKey, (_, _) -> {}),
                 scenario.faults().stream()
                         .map(fault -> endEntriesWithLoad(fault, scenario.load().durationSeconds()))
                         .toList(),

@@ -62,7 +62,13 @@ public final class OrderReader implements AutoCloseable {
     }
 
     public static Credentials createCredentials(DealtCluster cluster) {
-        return Credentials.create(CallerRole.READER, 0, cluster.getReaderSeed().toByteArray());
+        return Credentials.create(
+                CallerRole.READER,
+                cluster.genesis()
+                        .initialClients()
+                        .get(cluster.getGatewayCount())
+                        .memberIndex(),
+                cluster.getReaderSeed().toByteArray());
     }
 
     /** The observer gets each block of the order once, from several threads. */

@@ -24,9 +24,10 @@ public final class ReadOrderCommand implements Runnable {
     @Override
     public void run() {
         Scenario scenario = options.readScenario();
-        RunOptions.checkIndex("--validator", validatorIndex, scenario.validatorCount());
+        RunOptions.checkIndex("--validator", validatorIndex, scenario.countAllValidators());
         DealtCluster cluster = options.readCluster(scenario);
-        NetworkAddress address = options.readAddresses(cluster.genesis()).get(validatorIndex);
+        NetworkAddress address =
+                options.readAddresses(cluster.genesis(), scenario).get(validatorIndex);
         try (OrderReader reader = new OrderReader(cluster, validatorIndex, address)) {
             reader.writeResults(options.getResultsDirectory(), Duration.ofSeconds(timeoutSeconds));
         }

@@ -3,6 +3,7 @@ package org.nauset.lab.history;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.cluster.PreparedCluster;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
@@ -47,11 +48,16 @@ public final class RunOptions {
         return resultsDirectory;
     }
 
+    /** Returns the addresses on which the validators listen. */
+    public List<ValidatorAddresses> readValidatorAddresses(Genesis genesis, Scenario scenario) {
+        return PreparedCluster.readAddresses(clusterDirectory, genesis, scenario);
+    }
+
     /** Returns each validator's client address. */
-    public List<NetworkAddress> readAddresses(Genesis genesis) {
+    public List<NetworkAddress> readAddresses(Genesis genesis, Scenario scenario) {
         if (addressFile == null) {
-            return genesis.members().stream()
-                    .map(member -> NetworkAddress.parse(member.clientAddress()))
+            return readValidatorAddresses(genesis, scenario).stream()
+                    .map(ValidatorAddresses::clientAddress)
                     .toList();
         }
         List<String> lines = TextFiles.readText(addressFile, MAX_ADDRESS_FILE_BYTES)
@@ -59,9 +65,9 @@ public final class RunOptions {
                 .map(String::strip)
                 .filter(line -> !line.isEmpty())
                 .toList();
-        if (lines.size() != genesis.getValidatorCount()) {
+        if (lines.size() != scenario.countAllValidators()) {
             throw new ConfigException(
-                    addressFile, "addressCount=%s; expected %s".formatted(lines.size(), genesis.getValidatorCount()));
+                    addressFile, "addressCount=%s; expected %s".formatted(lines.size(), scenario.countAllValidators()));
         }
         try {
             return lines.stream().map(NetworkAddress::parse).toList();

@@ -15,9 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.lab.history.OrderReader;
@@ -29,6 +29,7 @@ import org.nauset.lab.recording.RecordOptions;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,20 +84,33 @@ public final class LoadCommand implements Callable<Integer> {
         LoadPlan plan = new LoadPlan(scenario, site, partIndex, partCount);
         String name = plan.getName();
         DealtCluster cluster = options.readCluster(scenario);
-        List<NetworkAddress> addresses = options.readAddresses(cluster.genesis());
+        List<NetworkAddress> addresses = options.readAddresses(cluster.genesis(), scenario);
         int stride = recordOptions.getStride();
         try (GatewayRecord gatewayRecord = stride == 0
                         ? null
                         : new GatewayRecord(options.getResultsDirectory(), name, cluster.genesis(), stride);
                 ClientContexts contexts = new ClientContexts(cluster.genesis(), addresses, threadCount)) {
             LoadShard shard = new LoadShard(scenario, plan, cluster, contexts, gatewayRecord);
+            long originUnixMillis = connectAndAwaitStart(shard);
+            // Exactly one shard has gateway 0, and it also acts for the members.
+            Thread members = Thread.ofPlatform().name("members").daemon().start(() -> {
+                if (plan.getGatewayIndexes().contains(0)) {
+                    new Reconfigurer(
+                                    scenario,
+                                    cluster,
+                                    options.readValidatorAddresses(cluster.genesis(), scenario),
+                                    originUnixMillis)
+                            .applyChanges(contexts, options.getResultsDirectory());
+                }
+            });
             ShardHistory history = shard.runLoad(
-                    connectAndAwaitStart(shard),
+                    originUnixMillis,
                     options.getResultsDirectory(),
                     readerIndex -> stride == 0
                             ? null
                             : OrderRecord.createForReader(
                                     options.getResultsDirectory(), readerIndex, cluster.genesis(), stride));
+            members.join();
             if (history.gateways().stream()
                     .allMatch(gateway -> gateway.unfinished().isEmpty())) {
                 return 0;
@@ -104,12 +118,15 @@ public final class LoadCommand implements Callable<Integer> {
             // The connections of this client keep every host running until the lookup has ended.
             try (ClusterClient client =
                     new ClusterClient(contexts.getGatewayContext(), OrderReader.createCredentials(cluster))) {
-                waitForFinalOrder(scenario, client).ifPresent(status -> {
-                    int validatorIndex = status.getValidatorIndex();
-                    try (OrderReader reader = new OrderReader(cluster, validatorIndex, addresses.get(validatorIndex))) {
-                        reader.writeUnreceiptedEntries(options.getResultsDirectory(), name, List.of(history), status);
-                    }
-                });
+                waitForFinalOrder(scenario, contexts.getGatewayContext(), client)
+                        .ifPresent(status -> {
+                            int validatorIndex = status.getValidatorIndex();
+                            try (OrderReader reader =
+                                    new OrderReader(cluster, validatorIndex, addresses.get(validatorIndex))) {
+                                reader.writeUnreceiptedEntries(
+                                        options.getResultsDirectory(), name, List.of(history), status);
+                            }
+                        });
             }
         }
         return 0;
@@ -142,13 +159,13 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Waits until the longest order stops growing, because an entry after the lookup would be a violation. */
-    private static Optional<ValidatorStatus> waitForFinalOrder(Scenario scenario, ClusterClient client)
-            throws InterruptedException {
-        Optional<ValidatorStatus> status = findLongestOrder(scenario, client);
+    private static Optional<ValidatorStatus> waitForFinalOrder(
+            Scenario scenario, ClientContext context, ClusterClient client) throws InterruptedException {
+        Optional<ValidatorStatus> status = findLongestOrder(scenario, context, client);
         for (int i = 0; i < MAX_SETTLING_INTERVAL_COUNT; i++) {
             Optional<Long> previousEnd = status.map(ValidatorStatus::getNextPosition);
             Thread.sleep(SETTLING_INTERVAL);
-            status = findLongestOrder(scenario, client);
+            status = findLongestOrder(scenario, context, client);
             if (status.map(ValidatorStatus::getNextPosition).equals(previousEnd)) {
                 break;
             }
@@ -157,10 +174,12 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Returns the status of the reachable honest validator with the most entries. */
-    private static Optional<ValidatorStatus> findLongestOrder(Scenario scenario, ClusterClient client) {
+    private static Optional<ValidatorStatus> findLongestOrder(
+            Scenario scenario, ClientContext context, ClusterClient client) {
         List<ValidatorStatus> statuses = Collections.synchronizedList(new ArrayList<>());
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            IntStream.range(0, scenario.validatorCount())
+            context.getCommittee().members().stream()
+                    .map(Member::memberIndex)
                     .filter(scenario::isHonest)
                     .forEach(validatorIndex -> executor.execute(() -> {
                         try {

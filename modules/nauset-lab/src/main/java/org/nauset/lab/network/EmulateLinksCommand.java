@@ -9,11 +9,13 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.lab.cluster.PreparedCluster;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.file.GenesisFile;
-import org.nauset.protocol.genesis.GenesisMember;
+import org.nauset.protocol.genesis.Genesis;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,7 +33,11 @@ public final class EmulateLinksCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO")
     private Path scenarioFile = Path.of("");
 
-    @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "Holds the target addresses.")
+    @Option(
+            names = "--genesis",
+            required = true,
+            paramLabel = "FILE",
+            description = "Holds the target addresses. With added validators, it must be that of a prepared cluster.")
     private Path genesisFile = Path.of("");
 
     @Option(names = "--port", required = true, paramLabel = "PORT", description = "The port of every link.")
@@ -44,14 +50,16 @@ public final class EmulateLinksCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = ScenarioFile.read(scenarioFile);
         LinkPlan plan = new LinkPlan(scenario, port);
-        List<GenesisMember> members = GenesisFile.read(genesisFile).members();
-        if (members.size() != scenario.validatorCount()) {
+        Genesis genesis = GenesisFile.read(genesisFile);
+        if (genesis.getValidatorCount() != scenario.validatorCount()) {
             throw new CommandException("the genesis has validatorCount=%s; expected validator_count=%s"
-                    .formatted(members.size(), scenario.validatorCount()));
+                    .formatted(genesis.getValidatorCount(), scenario.validatorCount()));
         }
         if (shardIndex != null && (shardIndex < 0 || shardIndex >= plan.getShardCount())) {
             throw new CommandException("--shard=%s; expected 0 to %s".formatted(shardIndex, plan.getShardCount() - 1));
         }
+        List<ValidatorAddresses> members =
+                PreparedCluster.readAddresses(genesisFile.resolveSibling(""), genesis, scenario);
         IntStream shardIndexes =
                 shardIndex == null ? IntStream.range(0, plan.getShardCount()) : IntStream.of(shardIndex);
         List<Route> routes = shardIndexes

@@ -3,12 +3,12 @@ package org.nauset.lab.network;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.Network;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.NetworkAddress;
-import org.nauset.protocol.genesis.GenesisMember;
 
 /**
  * The emulated links of a scenario and their division among emulator processes (shards). Every link listens on {@code
@@ -42,13 +42,13 @@ public record LinkPlan(Scenario scenario, int port) {
     }
 
     /** The first shards carry links between validators, and the others links from gateways. */
-    List<Route> createRoutes(int shardIndex, List<GenesisMember> members) {
+    List<Route> createRoutes(int shardIndex, List<ValidatorAddresses> members) {
         return shardIndex < getPeerShardCount()
                 ? createPeerRoutes(shardIndex, members)
                 : createClientRoutes(shardIndex - getPeerShardCount(), members);
     }
 
-    private List<Route> createPeerRoutes(int shardIndex, List<GenesisMember> members) {
+    private List<Route> createPeerRoutes(int shardIndex, List<ValidatorAddresses> members) {
         double bandwidthMbit = scenario.network().bandwidthMbit() / getPeerShardCount();
         List<@Nullable Uplink> uplinks = new ArrayList<>();
         members.forEach(member -> uplinks.add(bandwidthMbit > 0 ? new Uplink(bandwidthMbit) : null));
@@ -60,8 +60,7 @@ public record LinkPlan(Scenario scenario, int port) {
                     int targetSite = scenario.getValidatorSite(target);
                     routes.add(new Route(
                             getPeerAddress(source, target).resolveAddress(),
-                            NetworkAddress.parse(members.get(target).peerAddress())
-                                    .resolveAddress(),
+                            members.get(target).peerAddress().resolveAddress(),
                             createModel(source, sourceSite, target, targetSite, uplinks.get(source)),
                             createModel(target, targetSite, source, sourceSite, uplinks.get(target))));
                 }
@@ -70,7 +69,7 @@ public record LinkPlan(Scenario scenario, int port) {
         return routes;
     }
 
-    private List<Route> createClientRoutes(int shardIndex, List<GenesisMember> members) {
+    private List<Route> createClientRoutes(int shardIndex, List<ValidatorAddresses> members) {
         List<Route> routes = new ArrayList<>();
         int siteCount = scenario.network().countSites();
         int endIndex = Math.min(countClientRoutes(), (shardIndex + 1) * countClientRoutesPerShard());
@@ -80,7 +79,7 @@ public record LinkPlan(Scenario scenario, int port) {
             int targetSite = scenario.getValidatorSite(target);
             routes.add(new Route(
                     getClientAddress(site, target).resolveAddress(),
-                    NetworkAddress.parse(members.get(target).clientAddress()).resolveAddress(),
+                    members.get(target).clientAddress().resolveAddress(),
                     createModel(GATEWAY, site, target, targetSite, null),
                     createModel(target, targetSite, GATEWAY, site, null)));
         }
@@ -117,7 +116,7 @@ public record LinkPlan(Scenario scenario, int port) {
     }
 
     private int getPeerShardCount() {
-        int validatorCount = scenario.validatorCount();
+        int validatorCount = scenario.countAllValidators();
         return Math.ceilDiv(validatorCount * validatorCount * DESCRIPTORS_PER_PEER_ROUTE, MAX_DESCRIPTORS_PER_SHARD);
     }
 
@@ -126,7 +125,7 @@ public record LinkPlan(Scenario scenario, int port) {
     }
 
     private int countClientRoutes() {
-        return scenario.validatorCount() * scenario.network().countSites();
+        return scenario.countAllValidators() * scenario.network().countSites();
     }
 
     /** Each connection has two sockets. */

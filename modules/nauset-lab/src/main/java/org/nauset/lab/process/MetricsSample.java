@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One reading of a validator's /metrics.
  *
  * @param startUnixMillis the start of the process, which identifies it
- * @param phase the validator's phase, or "launched" in the sample that records the start
+ * @param phase the validator's phase, its role if it does not vote, or "launched" in the sample that records the start
  * @param values by {@link Column}
  */
 public record MetricsSample(
@@ -33,6 +33,7 @@ public record MetricsSample(
     private static final Pattern MEMBER_CONNECTION_SERIES =
             Pattern.compile("nauset_member_resource_usage\\{.*resource=\"connections\".*");
     private static final String PHASE_PREFIX = "nauset_phase{phase=\"";
+    private static final String ROLE_PREFIX = "nauset_role{role=\"";
     private static final String MUTED_PREFIX = "nauset_peer_muted{peer=\"";
 
     /** The numeric columns, each with its metric and the factor that makes it an integer. */
@@ -49,7 +50,8 @@ public record MetricsSample(
         CPU_MILLIS("nauset_process_cpu_seconds_total", 1000),
         OPEN_FILE_COUNT("process_files_open_files", 1),
         CLIENT_CONNECTION_COUNT(CLIENT_CONNECTION_SERIES, 1),
-        HOST_CPU_MILLIS(HOST_CPU_SERIES, 1);
+        HOST_CPU_MILLIS(HOST_CPU_SERIES, 1),
+        EPOCH("nauset_epoch", 1);
 
         private final String metricName;
         private final int scale;
@@ -85,10 +87,12 @@ public record MetricsSample(
             }
             values.put(column, Math.round(value * column.scale));
         }
+        String role = String.join(" ", findSetLabels(valuesBySeries, ROLE_PREFIX));
+        boolean isFollowing = List.of("joining", "observing", "retired").contains(role);
         return new MetricsSample(
                 unixMillis,
                 startUnixMillis,
-                String.join(" ", findSetLabels(valuesBySeries, PHASE_PREFIX)),
+                isFollowing ? role : String.join(" ", findSetLabels(valuesBySeries, PHASE_PREFIX)),
                 values,
                 findSetLabels(valuesBySeries, MUTED_PREFIX).stream()
                         .map(Integer::valueOf)
@@ -137,9 +141,9 @@ public record MetricsSample(
                 && getValue(Column.LAST_SIGNED_ROUND) + MAX_SIGNING_LAG_ROUNDS >= getValue(Column.QUORUM_ROUND);
     }
 
-    /** Returns whether the validator is active and stores every block. */
+    /** Returns whether the validator is active or observing, and stores every block. */
     public boolean hasWholeHistory() {
-        return isActive() && getValue(Column.MISSING_BLOCK_HEIGHT) == 0;
+        return (isActive() || phase.equals("observing")) && getValue(Column.MISSING_BLOCK_HEIGHT) == 0;
     }
 
     private static List<String> findSetLabels(Map<String, Double> valuesBySeries, String prefix) {

@@ -62,6 +62,10 @@ final class ValidatorHistory {
         return new ValidatorReport(
                 setup.validatorIndex(),
                 hasOrder,
+                (int) samples.stream()
+                        .mapToLong(sample -> sample.getValue(Column.EPOCH))
+                        .max()
+                        .orElse(0),
                 samples.stream()
                         .mapToLong(sample -> sample.getValue(Column.HEAP_AFTER_GC_BYTES))
                         .max()

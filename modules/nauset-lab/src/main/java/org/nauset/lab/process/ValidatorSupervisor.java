@@ -10,10 +10,14 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nauset.cli.validator.ValidatorJoin;
 import org.nauset.lab.check.ValidatorReport;
+import org.nauset.lab.cluster.PreparedCluster;
+import org.nauset.lab.cluster.ScenarioKeys;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.FaultClock;
+import org.nauset.lab.scenario.MembershipPlan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,18 +36,21 @@ public final class ValidatorSupervisor implements AutoCloseable {
     private final ValidatorSetup setup;
     private final FaultClock clock;
     private final List<Fault> faults;
+    private final MembershipPlan membership;
     private final ValidatorHistory history;
     private final MetricsSampler sampler;
     private final Thread faultThread;
     private volatile @Nullable ValidatorProcess process;
     private volatile boolean hasFailed;
     private boolean hasExitedOnFullDisk;
+    private int preparedChangeCount;
     private boolean isClosed;
 
     /** Starts the validator, unless a fault keeps it down at the current time. */
     public ValidatorSupervisor(ValidatorSetup setup, FaultClock clock) throws IOException {
         this.setup = setup;
         this.clock = clock;
+        this.membership = setup.scenario().planMembership();
         // A power loss needs the process, so it precedes a simultaneous kill.
         this.faults = setup.scenario().getValidatorFaults(setup.validatorIndex()).stream()
                 .sorted(Comparator.comparingDouble(Fault::atSeconds)
@@ -80,6 +87,11 @@ public final class ValidatorSupervisor implements AutoCloseable {
         return currentProcess != null && currentProcess.isAlive() && !currentProcess.isPaused();
     }
 
+    /** Returns whether a reconfiguration has removed the validator, or has yet to add it. */
+    public boolean isOutsideCommittee() {
+        return !membership.listMembersAt(clock.getFaultTimeSeconds()).contains(setup.validatorIndex());
+    }
+
     /** Returns whether the validator has no process and will not get another in this run. */
     public boolean isDownToEnd() {
         double drainEndSeconds = setup.scenario().load().getDrainEndSeconds();
@@ -92,6 +104,7 @@ public final class ValidatorSupervisor implements AutoCloseable {
     /** Returns whether nothing keeps this honest validator from following the order. */
     public boolean isUnimpaired() {
         return !hasFailed
+                && !isOutsideCommittee()
                 && setup.scenario().isHonest(setup.validatorIndex())
                 && !hasActiveFault(
                         fault -> fault.action() != FaultAction.CLOCK_SKEW && fault.action() != FaultAction.PACKET_LOSS);
@@ -150,8 +163,10 @@ public final class ValidatorSupervisor implements AutoCloseable {
         for (int faultIndex = 0; faultIndex < faults.size(); faultIndex++) {
             applyOneTimeActions(faultIndex);
         }
-        boolean isKeptDown = hasActiveFault(fault ->
-                fault.action().stopsProcess() || (fault.action() == FaultAction.DISK_FULL && hasExitedOnFullDisk));
+        installReplacementKeys();
+        boolean isKeptDown = clock.getFaultTimeSeconds() < membership.computeStartSeconds(setup.validatorIndex())
+                || hasActiveFault(fault -> fault.action().stopsProcess()
+                        || (fault.action() == FaultAction.DISK_FULL && hasExitedOnFullDisk));
         if (process == null && !isKeptDown && !hasFailed) {
             startProcess();
         }
@@ -161,6 +176,23 @@ public final class ValidatorSupervisor implements AutoCloseable {
             currentProcess.setPaused(hasActiveFault(fault -> fault.action() == FaultAction.PAUSE));
         }
         return true;
+    }
+
+    private void installReplacementKeys() {
+        List<Fault> changes = membership.reconfigurations();
+        while (preparedChangeCount < changes.size()
+                && clock.getFaultTimeSeconds()
+                        >= changes.get(preparedChangeCount).atSeconds() - MembershipPlan.PREPARATION_SECONDS) {
+            if (changes.get(preparedChangeCount++).validators().contains(setup.validatorIndex())) {
+                ScenarioKeys keys =
+                        new ScenarioKeys(PreparedCluster.read(setup.preparedDirectory(), setup.scenario()), membership);
+                ValidatorJoin.addReplacementKey(
+                        setup.layout()
+                                .getValidatorKeyDirectory(setup.validatorIndex())
+                                .resolve("epochs"),
+                        keys.getValidatorSeed(setup.validatorIndex(), preparedChangeCount));
+            }
+        }
     }
 
     private void startProcess() throws IOException {

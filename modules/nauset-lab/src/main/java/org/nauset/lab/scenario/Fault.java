@@ -3,6 +3,7 @@ package org.nauset.lab.scenario;
 import static org.nauset.lab.scenario.RangeChecks.checkRange;
 
 import java.util.List;
+import org.nauset.protocol.genesis.Genesis;
 
 /**
  * One fault. Times count from the end of warm-up.
@@ -16,6 +17,8 @@ import java.util.List;
  *     two forkers
  * @param skewMs clock_skew: added to the wall clock
  * @param rollbackSeconds disk_rollback: the age of the restored backup at {@code atSeconds}
+ * @param addedCount reconfigure: how many members join, with the next indexes
+ * @param removedValidators reconfigure: the members that leave
  */
 public record Fault(
         double atSeconds,
@@ -28,7 +31,9 @@ public record Fault(
         double lossPercent,
         int delayMs,
         long skewMs,
-        double rollbackSeconds) {
+        double rollbackSeconds,
+        int addedCount,
+        List<Integer> removedValidators) {
 
     /** About 32 years: later than any run, and without overflow when converted to nanoseconds. */
     public static final double NO_END_SECONDS = 1e9;
@@ -43,13 +48,22 @@ public record Fault(
         checkRange("loss_percent", lossPercent, 0, Network.MAX_LOSS_PERCENT);
         checkRange("delay_ms", delayMs, 0, 60_000);
         checkRange("rollback_seconds", rollbackSeconds, 0, NO_END_SECONDS);
-        if (validators.isEmpty() && action != FaultAction.GATEWAY_RESTART && action != FaultAction.PACKET_LOSS) {
+        checkRange("added_count", addedCount, 0, Genesis.MAX_VALIDATOR_COUNT);
+        if (action != FaultAction.RECONFIGURE && (addedCount > 0 || !removedValidators.isEmpty())) {
+            throw new IllegalArgumentException("action=" + action.getName()
+                    + " has added_count or removed_validators; expected action=reconfigure");
+        }
+        if (validators.isEmpty()
+                && action != FaultAction.GATEWAY_RESTART
+                && action != FaultAction.PACKET_LOSS
+                && action != FaultAction.RECONFIGURE) {
             throw new IllegalArgumentException(
                     "action=" + action.getName() + " has no validators; expected at least one index");
         }
         validators = List.copyOf(validators);
         peers = List.copyOf(peers);
         gateways = List.copyOf(gateways);
+        removedValidators = List.copyOf(removedValidators);
     }
 
     /** A lying action, to which the parameters of crash and network actions do not apply. */
@@ -66,7 +80,9 @@ public record Fault(
                 0,
                 SIMULATED_DELAY_MS,
                 0,
-                0);
+                0,
+                0,
+                List.of());
     }
 
     public boolean hasEnd() {

@@ -34,13 +34,15 @@ public enum FaultAction {
     WITHHOLD_RECEIPTS(Category.LYING),
     FORGED_COPIES(Category.LYING),
     UNORDERED_COPIES(Category.LYING),
-    ALTERNATE_ENROLMENTS(Category.LYING);
+    ALTERNATE_ENROLMENTS(Category.LYING),
+    RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */
     public enum Category {
         CRASH,
         NETWORK,
-        LYING
+        LYING,
+        OPERATION
     }
 
     private final Category category;

@@ -44,20 +44,30 @@ public record Scenario(
     private static final int CONNECTIONS_PER_GATEWAY = 10;
 
     public Scenario {
+        MembershipPlan membership = MembershipPlan.create(validatorCount, faults);
+        membership.checkChanges();
         checkRange("reader_count", readerCount, 0, MAX_READER_COUNT - lateReaders.size());
         for (Reader reader : lateReaders) {
             checkRange("at_seconds", reader.atSeconds(), 0, load.durationSeconds());
             checkRange("site", reader.site(), 0, network.countSites() - 1);
-            checkIndexes("validators", reader.validators(), validatorCount);
+            checkIndexes("validators", reader.validators(), membership.countValidators());
         }
         lateReaders = List.copyOf(lateReaders);
         checkRange("gateway_count", gatewayCount, 1, MAX_GATEWAY_COUNT);
         checkRange("payload_bytes", load.payloadBytes(), 0, parameters.maxPayloadBytes());
         if (!network.validatorSites().isEmpty()) {
-            checkLength("validator_sites", network.validatorSites(), validatorCount);
+            checkLength("validator_sites", network.validatorSites(), membership.countValidators());
         }
         if (!load.gatewayCounts().isEmpty()) {
             checkLength("gateway_counts", load.gatewayCounts(), validatorCount);
+            List<Integer> permanentMembers = membership.listPermanentMembers();
+            IntStream.range(0, validatorCount)
+                    .filter(index -> !permanentMembers.contains(index))
+                    .forEach(index -> checkRange(
+                            "gateway_counts of a removed member",
+                            load.gatewayCounts().get(index),
+                            0,
+                            0));
             int sum = load.gatewayCounts().stream().mapToInt(Integer::intValue).sum();
             if (sum != gatewayCount) {
                 throw new IllegalArgumentException(
@@ -65,8 +75,8 @@ public record Scenario(
             }
         }
         for (Fault fault : faults) {
-            checkIndexes("validators", fault.validators(), validatorCount);
-            checkIndexes("peers", fault.peers(), validatorCount);
+            checkIndexes("validators", fault.validators(), membership.countValidators());
+            checkIndexes("peers", fault.peers(), membership.countValidators());
             checkIndexes("gateways", fault.gateways(), gatewayCount);
         }
         for (Burst burst : load.bursts()) {
@@ -75,6 +85,15 @@ public record Scenario(
             checkIndexes("members", burst.members(), validatorCount);
         }
         faults = List.copyOf(faults);
+    }
+
+    public MembershipPlan planMembership() {
+        return MembershipPlan.create(validatorCount, faults);
+    }
+
+    /** Returns validatorCount plus the validators that reconfigurations add. */
+    public int countAllValidators() {
+        return planMembership().countValidators();
     }
 
     public int getValidatorSite(int validatorIndex) {
@@ -86,8 +105,9 @@ public record Scenario(
     /** Returns the member index of each gateway. */
     public List<Integer> computeGatewayMembers() {
         if (load.gatewayCounts().isEmpty()) {
+            List<Integer> members = planMembership().listPermanentMembers();
             return IntStream.range(0, gatewayCount)
-                    .mapToObj(gatewayIndex -> gatewayIndex % validatorCount)
+                    .mapToObj(gatewayIndex -> members.get(gatewayIndex % members.size()))
                     .toList();
         }
         List<Integer> gatewayMembers = new ArrayList<>(gatewayCount);
@@ -111,8 +131,7 @@ public record Scenario(
     public List<Integer> computeReaderMembers() {
         List<Integer> members = new ArrayList<>();
         for (Reader reader : listReaders()) {
-            members.add(IntStream.range(0, validatorCount)
-                    .boxed()
+            members.add(planMembership().listPermanentMembers().stream()
                     .min(Comparator.comparing((Integer member) -> getValidatorSite(member) != reader.site())
                             .thenComparingInt(member -> Collections.frequency(members, member)))
                     .orElseThrow());
@@ -125,10 +144,11 @@ public record Scenario(
         return Math.min(validatorCount + 1, CONNECTIONS_PER_GATEWAY);
     }
 
-    /** Returns the faults that list {@code validatorIndex}, except gateway_restart. */
+    /** Returns the faults that list {@code validatorIndex}, except gateway_restart and reconfigure. */
     public List<Fault> getValidatorFaults(int validatorIndex) {
         return faults.stream()
                 .filter(fault -> fault.action() != FaultAction.GATEWAY_RESTART
+                        && fault.action() != FaultAction.RECONFIGURE
                         && fault.validators().contains(validatorIndex))
                 .toList();
     }
@@ -168,11 +188,12 @@ public record Scenario(
 
     /** Returns whether the faults that outlast the drain list so few validators that every instruction must finish. */
     public boolean keepsQuorum() {
-        long faultyCount = IntStream.range(0, validatorCount)
+        List<Integer> members = planMembership().listMembersAt(load.getDrainEndSeconds());
+        long faultyCount = members.stream()
                 .filter(validatorIndex -> getValidatorFaults(validatorIndex).stream()
                         .anyMatch(fault -> fault.isActiveAt(load.getDrainEndSeconds())))
                 .count();
-        return 3 * faultyCount < validatorCount;
+        return 3 * faultyCount < members.size();
     }
 
     /** Converts a Unix time to fault time, which is negative during warm-up. */

@@ -119,7 +119,9 @@ final class TimedFaults {
                         lie.lossPercent(),
                         lie.delayMs(),
                         lie.skewMs(),
-                        lie.rollbackSeconds()))
+                        lie.rollbackSeconds(),
+                        0,
+                        List.of()))
                 .toList();
     }
 

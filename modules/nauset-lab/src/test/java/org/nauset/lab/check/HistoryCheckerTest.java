@@ -257,7 +257,7 @@ class HistoryCheckerTest {
     }
 
     private static ValidatorReport createReport(int validatorIndex, List<Integer> mutedValidators) {
-        return new ValidatorReport(validatorIndex, true, 1, List.of(), mutedValidators, List.of(), List.of());
+        return new ValidatorReport(validatorIndex, true, 0, 1, List.of(), mutedValidators, List.of(), List.of());
     }
 
     private static List<String> checkRun(List<Instruction> receipted, List<OrderDigest> orders) {

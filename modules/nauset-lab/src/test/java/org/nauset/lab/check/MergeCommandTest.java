@@ -49,6 +49,7 @@ class MergeCommandTest {
         new ValidatorReport(
                         0,
                         false,
+                        0,
                         700,
                         List.of(
                                 new ValidatorReport.CpuInterval(-1, 1000, 4000, 4000),
@@ -60,6 +61,7 @@ class MergeCommandTest {
         new ValidatorReport(
                         1,
                         false,
+                        0,
                         500,
                         List.of(new ValidatorReport.CpuInterval(15, 500, 1000, 1500)),
                         List.of(),
@@ -136,7 +138,7 @@ class MergeCommandTest {
                 "faults": [{"at_seconds": 5, "until_seconds": 7, "action": "power_loss", "validators": [0, 1]}]""");
         for (int index = 0; index < 2; index++) {
             var restart = new ValidatorReport.Restart(7, 3.5 + 4 * index, 20.0);
-            new ValidatorReport(index, false, 0, List.of(), List.of(), List.of(restart), List.of()).write(directory);
+            new ValidatorReport(index, false, 0, 0, List.of(), List.of(), List.of(restart), List.of()).write(directory);
         }
         writeShard(
                 0, millis -> millis >= 4900 && millis < 14_000 ? 15_000 - millis : millis / 1000 == 14 ? REFUSED : 100);

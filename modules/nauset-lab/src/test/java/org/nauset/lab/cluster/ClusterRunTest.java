@@ -65,7 +65,7 @@ class ClusterRunTest {
     void runsThePartsSeparatelyAndResumesACrashedHost() throws Exception {
         Path cluster = directory.resolve("cluster");
         Path results = directory.resolve("results");
-        Path scenario = prepareCluster();
+        Path scenario = prepareCluster("", 4);
         // Nine JVMs need about 22 s to start on two cores. The load must not begin before the validators are up.
         long startSeconds = System.currentTimeMillis() / 1000 + 40;
         List<LabProcess> parts = new ArrayList<>();
@@ -93,8 +93,33 @@ class ClusterRunTest {
     }
 
     @Test
+    void changesTheMembersOfSeparateHosts() throws Exception {
+        Path cluster = directory.resolve("cluster");
+        Path results = directory.resolve("results");
+        Path scenario = prepareCluster("""
+                {"at_seconds": 1, "action": "reconfigure", "validators": [0], "added_count": 1,
+                 "removed_validators": [3]}""", 5);
+        long startSeconds = System.currentTimeMillis() / 1000 + 45;
+        List<LabProcess> parts = new ArrayList<>();
+        for (int validatorIndex = 0; validatorIndex < 5; validatorIndex++) {
+            parts.add(startHost(validatorIndex, startSeconds));
+        }
+        parts.add(startLab(
+                "load", scenario, "--cluster-dir", cluster, "--results-dir", results, "--start-at", startSeconds));
+
+        for (LabProcess part : parts) {
+            part.waitForSuccess();
+        }
+        JsonNode summary = startLab("merge", scenario, "--results-dir", results).waitForSummary();
+
+        assertEverythingFinalized(summary);
+        // Epoch 1 activates protocol version 2.
+        assertThat(summary.path("final_epoch").intValue()).isEqualTo(2);
+    }
+
+    @Test
     void hostKeepsTheDataOfAnActiveRunUntilItEnds() throws Exception {
-        prepareCluster();
+        prepareCluster("", 4);
         long startSeconds = System.currentTimeMillis() / 1000 + 600;
         Path earlierData = Files.createDirectories(directory.resolve("data/validator-0-" + startSeconds));
         try (HostLock _ = HostLock.acquireLock(directory.resolve("data/validator-0.lock"), startSeconds)) {
@@ -112,10 +137,10 @@ class ClusterRunTest {
     }
 
     /** Returns the scenario file. */
-    private Path prepareCluster() throws IOException, InterruptedException {
+    private Path prepareCluster(String faults, int hostCount) throws IOException, InterruptedException {
         Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1\n");
-        Path scenario = writeScenario("\"none\"", "");
-        int basePort = LoopbackPorts.reservePorts(4 * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        Path scenario = writeScenario("\"none\"", faults);
+        int basePort = LoopbackPorts.reservePorts(hostCount * ValidatorAddresses.PORTS_PER_VALIDATOR);
         startLab(
                         "prepare",
                         scenario,

@@ -118,7 +118,7 @@ class LoadShardTest {
                 .allMatch(validator -> validator.getStatus().core().nextPosition() >= minEndPosition));
         for (int i = 0; i < VALIDATOR_COUNT; i++) {
             readers.get(i).writeResults(resultsDirectory, TIMEOUT);
-            new ValidatorReport(i, true, 0, List.of(), List.of(), List.of(), List.of()).write(resultsDirectory);
+            new ValidatorReport(i, true, 0, 0, List.of(), List.of(), List.of(), List.of()).write(resultsDirectory);
         }
         assertThat(MergeCommand.mergeResults(scenario, resultsDirectory)).isEqualTo(expectedExitCode);
         return JsonDocuments.parseDocument(Files.readString(resultsDirectory.resolve("summary.json")), JsonNode.class);

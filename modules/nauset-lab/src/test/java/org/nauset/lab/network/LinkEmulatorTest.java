@@ -20,11 +20,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.lab.scenario.ScenarioFile;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.genesis.GenesisMember;
+import org.nauset.protocol.file.NetworkAddress;
 
 @Timeout(60)
 class LinkEmulatorTest {
@@ -135,12 +135,10 @@ class LinkEmulatorTest {
                  "load": {"rate": 1, "duration_seconds": 1}, "faults": [%s]}
                 """.formatted(networkFields, faults), Path.of(""));
         server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-        String address = "127.0.0.1:" + server.getLocalPort();
-        Bytes key = Bytes.wrap(new byte[0]);
+        NetworkAddress address = new NetworkAddress("127.0.0.1", server.getLocalPort());
         plan = new LinkPlan(scenario, server.getLocalPort());
         clock = new FaultClock(scenario);
-        routes = plan.createRoutes(
-                0, Collections.nCopies(4, new GenesisMember("member", address, address, key, key, key, key)));
+        routes = plan.createRoutes(0, Collections.nCopies(4, new ValidatorAddresses(address, address, address)));
         emulator = new LinkEmulator(routes, clock, 1);
     }
 

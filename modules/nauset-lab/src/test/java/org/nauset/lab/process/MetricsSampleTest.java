@@ -10,6 +10,7 @@ class MetricsSampleTest {
         MetricsSample sample = MetricsSample.parseMetrics(0, 0, 0, """
                 nauset_last_signed_round 1
                 nauset_quorum_round 1
+                nauset_epoch 0
                 nauset_certified_height 1
                 nauset_cluster_height 1
                 nauset_missing_block_height 0

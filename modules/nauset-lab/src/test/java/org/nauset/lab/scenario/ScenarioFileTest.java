@@ -69,6 +69,25 @@ class ScenarioFileTest {
         }
     }
 
+    @Test
+    void plansTheMembersOfEachReconfiguration() {
+        String json = """
+                {"validator_count": 4, "gateway_count": 4, "load": {"rate": 1, "duration_seconds": 40}, "faults": [
+                  {"at_seconds": 30, "action": "kill", "validators": [4, 7]},
+                  {"at_seconds": 10, "action": "reconfigure", "validators": [1], "added_count": 4, "removed_validators": [0]}]}
+                """;
+        Scenario scenario = ScenarioFile.parse(json, Path.of("/"));
+
+        assertThat(scenario.planMembership().listMembersAt(10)).containsExactly(1, 2, 3, 4, 5, 6, 7);
+        assertThat(scenario.planMembership().computeStartSeconds(7)).isEqualTo(5);
+        assertThat(scenario.computeGatewayMembers()).containsExactly(1, 2, 3, 1);
+        assertThat(scenario.keepsQuorum()).isTrue();
+        assertThatThrownBy(() -> ScenarioFile.parse(json.replace("[4, 7]", "[8]"), Path.of("/")))
+                .hasMessageContaining("validators=8; expected 0 to 7");
+        assertThatThrownBy(() -> ScenarioFile.parse(json.replace("[0]", "[4]"), Path.of("/")))
+                .hasMessageContaining("names validator=4");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "seed"              | "sead"              | unknown field .sead

@@ -114,7 +114,7 @@ public record ServiceStatus(
     /** Returns why a submission would not be ordered promptly, or null if it would. */
     public @Nullable ApiError findReadinessError() {
         ApiError error = findServiceError(CHECKPOINT_TIMEOUT_MILLIS);
-        return error == null && epoch.isUnconfirmed()
+        return error == null && epoch.isUnconfirmed() && epoch.change().start() != null
                 ? createUnavailableError("certifiedHeight=" + core.certifiedHeight()
                         + " has not reached the fence of this validator's recovery")
                 : error;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,12 +29,20 @@ import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
 import org.nauset.protocol.Polling;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
@@ -49,6 +58,8 @@ public final class FakeCluster implements AutoCloseable {
     private final SigningContext signingContext;
     private final Bytes unrelatedSignature;
     private final FakeLedger ledger;
+    private final SigningKey checkpointKey;
+    private final Map<Integer, NetworkAddress> addresses = new HashMap<>();
     private final List<FakeValidator> validators = new ArrayList<>();
     private final ScheduledExecutorService blockTimer = Executors.newSingleThreadScheduledExecutor();
     private final ScheduledFuture<?> blockTask;
@@ -66,7 +77,7 @@ public final class FakeCluster implements AutoCloseable {
         dealt = DealtCluster.dealLocalCluster(validatorCount, gatewayCount, new Random(1));
         byte[] scalar = new byte[BlsKeys.SCALAR_SIZE_BYTES];
         Arrays.fill(scalar, (byte) 7);
-        SigningKey checkpointKey = BlsKeys.createSigningKey(scalar);
+        checkpointKey = BlsKeys.createSigningKey(scalar);
         unrelatedSignature = Bytes.wrap(checkpointKey.sign(scalar));
         Genesis base = dealt.genesis();
         genesis = new Genesis(
@@ -79,7 +90,6 @@ public final class FakeCluster implements AutoCloseable {
                 base.initialClients());
         signingContext = genesis.computeSigningContext();
         ledger = new FakeLedger(genesis, checkpointKey);
-        Map<Integer, NetworkAddress> addresses = new HashMap<>();
         for (int index = 0; index < validatorCount; index++) {
             SigningKey key = Ed25519Keys.createSigningKey(
                     dealt.memberSecrets().get(index).validatorSeed().toByteArray());
@@ -144,6 +154,29 @@ public final class FakeCluster implements AutoCloseable {
 
     public ClientContext getContext() {
         return context;
+    }
+
+    /** The caller closes it. */
+    public ClientContext openContext(Path epochFile) {
+        return ClientContext.open(genesis, addresses, List.of(), 1, epochFile);
+    }
+
+    /** The last approvalCount members of the genesis approve. */
+    public EpochProof createEpochProof(Proposal proposal, int approvalCount) {
+        int epoch = proposal.committee().epoch();
+        ControlRecord approved = new StartRecord(proposal, Signatures.NONE);
+        for (int index = validators.size() - approvalCount; index < validators.size(); index++) {
+            approved = approved.addSignature(
+                    new SigningContext(signingContext.clusterId(), epoch - 1),
+                    index,
+                    getMemberCredentials(index).getKey());
+        }
+        StartRecord start = (StartRecord) approved;
+        List<ControlRecord> records = List.of(start.createReadyRecord(genesis.createEpochKeys()));
+        Digest batchDigest = ControlRecord.extendBatchDigest(Digest.ZERO, records);
+        BlockHeader header = new BlockHeader(epoch, Digest.ZERO, 0, 0, 0, Digest.ZERO, batchDigest, 0, Digest.ZERO, 0);
+        byte[] signature = checkpointKey.sign(Checkpoint.createMessage(signingContext, header.computeDigest()));
+        return EpochProof.create(start, Digest.ZERO, records, new Checkpoint(header, Bytes.wrap(signature)));
     }
 
     public FakeLedger getLedger() {

@@ -2,6 +2,7 @@ package org.nauset.client.fake;
 
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -28,6 +29,7 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.api.EpochMetadata;
 import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -40,13 +42,16 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EnvelopeResult;
+import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetEpochsRequest;
 import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
@@ -82,6 +87,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
     private volatile boolean hasBacklog;
+    private volatile List<EpochProof> epochProofs = List.of();
+    private final AtomicInteger epochRequestCount = new AtomicInteger();
 
     FakeValidator(int validatorIndex, FakeCluster cluster, TlsIdentity identity) throws IOException {
         this.validatorIndex = validatorIndex;
@@ -123,6 +130,26 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** Closes all connections. Accepted envelopes may still be ordered. */
     public void crash() {
         server.shutdownNow();
+    }
+
+    /** The validator reports as many epochs as it has proofs. */
+    public void setEpochProofs(EpochProof... proofs) {
+        epochProofs = List.of(proofs);
+    }
+
+    public int getEpochRequestCount() {
+        return epochRequestCount.get();
+    }
+
+    @Override
+    public void getEpochs(GetEpochsRequest request, StreamObserver<EpochProofs> responses) {
+        epochRequestCount.incrementAndGet();
+        EpochProofs.Builder reply = EpochProofs.newBuilder();
+        epochProofs.stream()
+                .skip(request.getKnownEpoch())
+                .limit(1)
+                .forEach(proof -> reply.addProofs(ApiMessages.toByteString(proof.encode())));
+        replyOnce(responses, () -> Optional.of(reply.build()));
     }
 
     public int getEnvelopeCount() {
@@ -182,7 +209,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                         .map(this::alterReceipt)
                         .toList();
                 nextOrdinal.addAndGet(batch.size());
-                responses.onNext(ApiMessages.encodeReceipts(batch));
+                responses.onNext(ApiMessages.encodeReceipts(batch).toBuilder()
+                        .setEpoch(epochProofs.size())
+                        .build());
                 if (batch.get(batch.size() - 1).leaf().kind() == EntryKind.REVOCATION) {
                     responses.onCompleted();
                 }
@@ -424,7 +453,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             if (isEnrolled
                     && token.verifySignature(
                             cluster.getSigningContext(), new TokenAudience(validatorIndex, Bytes.EMPTY), key)) {
-                return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
+                ServerCall<Q, R> reportingCall = new SimpleForwardingServerCall<>(call) {
+                    @Override
+                    public void sendHeaders(Metadata responseHeaders) {
+                        EpochMetadata.writeEpoch(responseHeaders, epochProofs.size());
+                        super.sendHeaders(responseHeaders);
+                    }
+                };
+                return Contexts.interceptCall(
+                        Context.current().withValue(CALLER, caller), reportingCall, headers, next);
             }
             ApiError error =
                     ApiErrors.createError(isEnrolled ? ErrorCode.BAD_SIGNATURE : ErrorCode.NOT_ENROLLED, "test");

@@ -19,6 +19,8 @@ import org.nauset.protocol.encoding.ByteReader;
  */
 final class FollowerService {
     private static final long STATUS_INTERVAL_MILLIS = 500;
+    /** About this many validators announce a block to each joining one. */
+    private static final int ANNOUNCER_COUNT = 8;
 
     /** Under the standard load, 86 joining validators need 1.2 GB/s, or 28 MB/s from each of 43 sources. */
     private static final long SERVED_BYTES_PER_MILLISECOND = 48 << 10;
@@ -66,8 +68,12 @@ final class FollowerService {
         } else if (chain.getCertifiedHeight() > announcedHeight
                 && chain.getCertifiedChange().start() != null) {
             // The next epoch's first quorum may need the joining validators, so they learn of each block at once.
+            // The announcers rotate, which saves statuses and keeps the nearest one from serving every block.
+            int announcerStride = Math.max(1, session.getCommittee().getValidatorCount() / ANNOUNCER_COUNT);
+            long rotation = chain.getCertifiedHeight() + ownIndex;
             chain.getCertifiedChange().getStart().proposal().committee().members().stream()
                     .filter(member -> session.isVoting() && session.findPeerIndex(member.memberIndex()) < 0)
+                    .filter(member -> (rotation + member.memberIndex()) % announcerStride == 0)
                     .forEach(member -> sendStatus(member.memberIndex(), session));
         }
         announcedHeight = chain.getCertifiedHeight();

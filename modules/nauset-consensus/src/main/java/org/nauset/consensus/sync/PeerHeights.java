@@ -21,6 +21,9 @@ public final class PeerHeights {
     /** By peer. These do not expire, because a status may be queued behind seconds of units. */
     private final long[] lastClaimedHeights;
 
+    /** The highest claim since the last refresh. */
+    private long newestClaimedHeight;
+
     private long clusterHeight;
     private long quorumHeight;
     private long highestHeight;
@@ -34,11 +37,17 @@ public final class PeerHeights {
 
     public void recordStatus(int peer, PeerStatus status) {
         lastClaimedHeights[peer] = status.certifiedHeight();
+        newestClaimedHeight = Math.max(newestClaimedHeight, status.certifiedHeight());
         claims.put(peer, new Claim(status, context.getNowMillis()));
+    }
+
+    boolean hasNewClaimAbove(long height) {
+        return newestClaimedHeight > height;
     }
 
     /** Forgets silent peers and recomputes the heights. */
     void refreshHeights() {
+        newestClaimedHeight = 0;
         long expiryMillis = context.getNowMillis() - CLAIM_TIMEOUT_MILLIS;
         claims.values().removeIf(claim -> claim.receivedMillis() < expiryMillis);
         Committee committee = context.cluster().getCommittee();

@@ -28,11 +28,15 @@ public final class SyncServer {
     /** A peer is served while it owes less than this. */
     private static final long BURST_BYTES = PeerMessage.SYNC_REPLY_BYTES;
 
+    private static final int PEAK_RATE_FACTOR = 2;
     private static final long POLL_INTERVAL_MILLIS = 20;
 
     private final CorePorts ports;
     private final BlockArchive archive;
     private final ServingBudget budget;
+    /** One account for all peers, so that their bursts do not add up. */
+    private final ServingBudget peakBudget;
+
     private final SnapshotLeases snapshotLeases;
 
     /** By peer, the action that starts the reply. */
@@ -56,6 +60,8 @@ public final class SyncServer {
         archive = ports.store().getArchive();
 
         budget = new ServingBudget(validatorCount, ports.clock(), bytesPerMillisecond, bytesPerMillisecond);
+        peakBudget = new ServingBudget(
+                1, ports.clock(), PEAK_RATE_FACTOR * bytesPerMillisecond, PEAK_RATE_FACTOR * bytesPerMillisecond);
         // One request may be served at the start of its timeout, and the next at the end of its own.
         snapshotLeases = new SnapshotLeases(
                 archive::readNewestSnapshot, 2 * SyncSources.computeContinuationTimeoutMillis(validatorCount));
@@ -73,12 +79,18 @@ public final class SyncServer {
         });
     }
 
-    /** Starts the requests that the budget allows, in arrival order. Returns when to call it again. */
+    /** Starts the requests that the budget allows, the least indebted peer's first. Returns when to call it again. */
     public long serveRequests() {
         long nowMillis = ports.clock().getMonotonicMillis();
         snapshotLeases.expireLeases(nowMillis);
-        for (int peer : List.copyOf(waitingRequests.keySet())) {
-            if (openTaskCount < MAX_OPEN_TASK_COUNT && budget.getDebtBytes(peer) < BURST_BYTES) {
+        for (int peer : waitingRequests.keySet().stream()
+                .map(peer -> Map.entry(peer, budget.getDebtBytes(peer)))
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList()) {
+            if (openTaskCount < MAX_OPEN_TASK_COUNT
+                    && peakBudget.getDebtBytes(0) < BURST_BYTES
+                    && budget.getDebtBytes(peer) < BURST_BYTES) {
                 Objects.requireNonNull(waitingRequests.remove(peer)).run();
             }
         }
@@ -99,6 +111,7 @@ public final class SyncServer {
         ports.tasks().runTask(TaskRunner.Priority.BACKGROUND, task, reply -> {
             openTaskCount--;
             budget.addDebt(peer, reply.costBytes());
+            peakBudget.addDebt(0, reply.costBytes());
             ports.network().sendEncoded(peer, reply.message(), reply.encoded());
         });
     }

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * from                            condition                                       to
  * any                             a snapshot behind, not held, in the first 3 s   AWAITING_SNAPSHOT
  * any                             far behind, not held                            DOWNLOADING
+ * any                             this validator does not vote                    OBSERVING
  * any                             a peer is ahead, no block for 600 ms            STALLED
  * any                             far behind                                      REPLAYING
  * REPLAYING                       lagging                                         REPLAYING
@@ -43,6 +44,8 @@ public final class Synchronizer {
         FOLLOWING,
         /** The same, and also downloads the next blocks, because a unit or a share may never arrive. */
         STALLED,
+        /** Has no units, and downloads each block as soon as a peer announces it. */
+        OBSERVING,
         /** Decides blocks from units without attesting, which makes it faster than its peers. */
         REPLAYING,
         /** Downloads a snapshot, and none of the blocks that it will skip. */
@@ -71,6 +74,9 @@ public final class Synchronizer {
      * this often: one that takes longer than snapshot_interval blocks to arrive never closes the lag by itself.
      */
     private static final long SNAPSHOT_WAIT_MILLIS = 3000;
+
+    /** The envelopes that an epoch's end has queued again are final within this time, so backfill waits for it. */
+    private static final long BOUNDARY_MILLIS = 3000;
 
     private static final long POLL_INTERVAL_MILLIS = 50;
     /** Eight replies of 2 MiB per round trip of 100 ms exceed the disk's rate. */
@@ -105,6 +111,7 @@ public final class Synchronizer {
     private long behindSinceMillis;
     private long farBehindSinceMillis = Long.MAX_VALUE;
     private long snapshotRetryMillis = Long.MIN_VALUE;
+    private long backfillStartMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
 
     public Synchronizer(
@@ -129,6 +136,13 @@ public final class Synchronizer {
         backfill.refreshStatus();
         replayedHeight = chain.getCertifiedHeight();
         behindSinceMillis = context.getNowMillis();
+        // Many validators may join at once, and their sources need their capacity for the newest blocks.
+        if (context.getOwnIndex() < 0) {
+            backfillStartMillis = Long.MAX_VALUE;
+        } else if (replayedHeight > 0
+                && replayedHeight == context.cluster().getEpoch().startHeight()) {
+            backfillStartMillis = context.getNowMillis() + BOUNDARY_MILLIS;
+        }
     }
 
     public void handleBlockReply(int peer, BlockReply reply) {
@@ -154,7 +168,8 @@ public final class Synchronizer {
             waitingBlocks.remove(next.getHeight());
             return nowMillis;
         }
-        if (nowMillis >= nextPollMillis) {
+        if (nowMillis >= nextPollMillis
+                || (state == State.OBSERVING && peerHeights.hasNewClaimAbove(chain.getCertifiedHeight()))) {
             peerHeights.refreshHeights();
             installSnapshotIfConfirmed();
             expireRequests();
@@ -222,7 +237,7 @@ public final class Synchronizer {
         }
         if (state == State.REPLAYING) {
             targetHeight = 0;
-        } else if (state == State.STALLED) {
+        } else if (state == State.STALLED || state == State.OBSERVING) {
             // A single claim may be a lie, so it extends the target only a little.
             targetHeight = Math.max(
                     Math.min(peerHeights.getClusterHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS),
@@ -238,7 +253,11 @@ public final class Synchronizer {
                     ? State.AWAITING_SNAPSHOT
                     : State.DOWNLOADING;
         }
-        if (getStallMillis() >= STALL_MILLIS || !context.isVoting()) {
+        // Before f + 1 statuses have arrived, it is unknown whether a snapshot will skip the next blocks.
+        if (!context.isVoting() && peerHeights.getClusterHeight() > 0) {
+            return State.OBSERVING;
+        }
+        if (getStallMillis() >= STALL_MILLIS) {
             return State.STALLED;
         }
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
@@ -317,9 +336,7 @@ public final class Synchronizer {
         }
         boolean isCatchingUp =
                 isFarBehind() || chain.getCertifiedHeight() < Math.min(targetHeight, peerHeights.getClusterHeight());
-        // Many validators may join at once, and their sources need their capacity for the newest blocks.
-        boolean isJoining = context.getOwnIndex() < 0;
-        if (!isCatchingUp && !hasUnitsInFlight() && !isJoining) {
+        if (!isCatchingUp && !hasUnitsInFlight() && context.getNowMillis() >= backfillStartMillis) {
             boolean isBusy = isLagging() || backlogBytes > MAX_BACKFILL_BACKLOG_BYTES;
             backfill.startDownloads(isBusy ? 1 : MAX_BACKFILL_DOWNLOADS);
         }
@@ -374,8 +391,8 @@ public final class Synchronizer {
         }
         LongPredicate isNeeded = height -> !waitingBlocks.containsKey(height)
                 && running.stream()
-                        .noneMatch(download ->
-                                download.coversHeight(height) && !(height == nextHeight && needsHedge(download)));
+                        .noneMatch(download -> download.coversHeight(height)
+                                && !((height == nextHeight || state == State.OBSERVING) && needsHedge(download)));
         long[] heights = LongStream.rangeClosed(nextHeight, lastHeight)
                 .dropWhile(isNeeded.negate())
                 .takeWhile(isNeeded)

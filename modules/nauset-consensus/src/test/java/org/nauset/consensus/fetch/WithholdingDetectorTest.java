@@ -29,6 +29,13 @@ class WithholdingDetectorTest {
     }
 
     @Test
+    void firstUnitOfAnEpochIsNoGap() {
+        WithholdingDetector laterEpoch = new WithholdingDetector(4, 70);
+        laterEpoch.recordBroadcast(CREATOR, createHeader(71, List.of()));
+        assertThat(laterEpoch.isWithheld(new Slot(72, CREATOR))).isFalse();
+    }
+
+    @Test
     void skippedRoundsAreNoGap() {
         deliverRounds(1, 2);
         detector.recordBroadcast(CREATOR, createHeader(30, List.of(new UnitReference(CREATOR, 2, Digest.ZERO))));

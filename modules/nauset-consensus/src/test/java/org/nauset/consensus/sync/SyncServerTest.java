@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.BlockReply;
@@ -78,6 +79,22 @@ class SyncServerTest implements TaskRunner {
                     .entries()
                     .size();
         }
+    }
+
+    @Test
+    void burstsOfManyPeersDoNotAddUp() {
+        SyncServer server = new SyncServer(150, createPorts(createLargeBlock()));
+        IntStream.range(64, 150).forEach(peer -> server.handleBlockRequest(peer, new BlockRequest(0, 1, 0, 1)));
+
+        for (; nowMillis < 1000; nowMillis++) {
+            server.serveRequests();
+            while (!completions.isEmpty()) {
+                completions.remove().run();
+            }
+        }
+
+        // Twice the rate of 16 MiB/s, in replies of 2 MiB, and one burst.
+        assertThat(repliesByPeer).hasSizeBetween(16, 19);
     }
 
     /** 64 MiB. The server reads only the sizes from its header. */

@@ -71,7 +71,7 @@ public final class History {
 
     /** Schedules a step of each loop. */
     public void startSteps(long nowMillis, boolean isDataDiskFull) {
-        context.nowMillis = nowMillis;
+        context.setTime(nowMillis);
         context.isDataDiskFull = isDataDiskFull;
         loop.scheduleStep();
         if (archive != null) {

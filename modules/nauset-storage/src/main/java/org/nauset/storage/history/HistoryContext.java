@@ -12,6 +12,9 @@ final class HistoryContext {
     /** The time of the latest maintenance tick. The store has no other clock. */
     volatile long nowMillis;
 
+    private long originMillis = Long.MAX_VALUE;
+    private volatile long elapsedNanos;
+
     /** The certified height. A lower height that is not stored is a gap. */
     volatile long tipHeight;
 
@@ -22,8 +25,15 @@ final class HistoryContext {
         this.settings = settings;
     }
 
+    void setTime(long monotonicMillis) {
+        originMillis = Math.min(originMillis, monotonicMillis);
+        elapsedNanos = TimeUnit.MILLISECONDS.toNanos(monotonicMillis - originMillis);
+        nowMillis = monotonicMillis;
+    }
+
+    /** Counts from the first maintenance tick, because buckets are created before the clock's origin is known. */
     long getNowNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+        return elapsedNanos;
     }
 
     /**

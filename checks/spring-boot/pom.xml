@@ -6,7 +6,7 @@
   <!-- For scripts/test-release: the example gateway, in an application with conflicting dependency versions. -->
   <parent>
     <groupId>com.example</groupId>
-    <artifactId>java-gateway</artifactId>
+    <artifactId>settlement</artifactId>
     <version>1.0</version>
     <relativePath>parent-pom.xml</relativePath>
   </parent>

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
 
   <groupId>com.example</groupId>
-  <artifactId>java-gateway</artifactId>
+  <artifactId>settlement</artifactId>
   <version>1.0</version>
 
   <properties>
@@ -24,7 +24,7 @@
   <dependencies>
     <dependency>
       <groupId>org.nauset</groupId>
-      <artifactId>nauset-client</artifactId>
+      <artifactId>nauset-gateway</artifactId>
       <version>0.2.0</version>
     </dependency>
     <!-- Any SLF4J provider will do. -->

@@ -117,8 +117,8 @@ public final class LoadGenerator {
         Credentials credentials = config.readCredentials(CallerRole.GATEWAY);
         GatewayStart start = GatewayStart.discover(context, credentials, Duration.ofSeconds(30));
         Gateway gateway = Gateway.open(context, credentials, GatewaySettings.fromConfig(config), start, receipt -> {});
-        return key -> gateway.submit(Bytes.wrap(createPayload(key).getBytes(StandardCharsets.UTF_8)))
-                .outcome()
+        return key -> CompletableFuture.completedFuture(createPayload(key).getBytes(StandardCharsets.UTF_8))
+                .thenCompose(payload -> gateway.submit(Bytes.wrap(payload)).outcome())
                 .thenApply(outcome -> outcome.status() == Outcome.Status.FINAL);
     }
 

@@ -13,15 +13,24 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** Values by slot, a pair of round and creator. A slot holds more than one value only after a fork. */
 public final class SlotTable<T> {
+    /** A power of two above the number of rounds in use at once. */
+    private static final int CACHED_ROW_COUNT = 16;
+
     private final int validatorCount;
     private final NavigableMap<Long, Row<T>> rows = new TreeMap<>();
+    /** Recently used rows, indexed by the low bits of the round. A round needs about n * n lookups. */
+    private final List<@Nullable Row<T>> cachedRows =
+            new ArrayList<>(Collections.<@Nullable Row<T>>nCopies(CACHED_ROW_COUNT, null));
+
     private int size;
 
     private static final class Row<T> {
+        final long round;
         final List<List<T>> slots;
         int creatorCount;
 
-        Row(int validatorCount) {
+        Row(long round, int validatorCount) {
+            this.round = round;
             slots = new ArrayList<>(Collections.nCopies(validatorCount, List.of()));
         }
     }
@@ -32,7 +41,7 @@ public final class SlotTable<T> {
 
     /** The slot's values in insertion order. Later changes to the table do not affect the list. */
     public List<T> getValues(long round, int creator) {
-        Row<T> row = rows.get(round);
+        Row<T> row = findRow(round);
         return row == null ? List.of() : row.slots.get(creator);
     }
 
@@ -84,6 +93,7 @@ public final class SlotTable<T> {
     public List<T> removeBelow(long lowestRound) {
         Map<Long, Row<T>> removedRows = rows.headMap(lowestRound);
         List<T> removed = collectValues(removedRows);
+        removedRows.keySet().forEach(this::evictRow);
         removedRows.clear();
         size -= removed.size();
         return removed;
@@ -96,7 +106,7 @@ public final class SlotTable<T> {
 
     /** The number of non-empty slots in round. */
     public int getCreatorCount(long round) {
-        Row<T> row = rows.get(round);
+        Row<T> row = findRow(round);
         return row == null ? 0 : row.creatorCount;
     }
 
@@ -104,13 +114,31 @@ public final class SlotTable<T> {
         return size;
     }
 
+    private @Nullable Row<T> findRow(long round) {
+        Row<T> row = cachedRows.get(computeCacheIndex(round));
+        if (row == null || row.round != round) {
+            row = rows.get(round);
+            cachedRows.set(computeCacheIndex(round), row);
+        }
+        return row;
+    }
+
+    private void evictRow(long round) {
+        cachedRows.set(computeCacheIndex(round), null);
+    }
+
+    private static int computeCacheIndex(long round) {
+        return (int) (round & (CACHED_ROW_COUNT - 1));
+    }
+
     private void setValues(long round, int creator, List<T> values) {
-        Row<T> row = rows.computeIfAbsent(round, _ -> new Row<>(validatorCount));
+        Row<T> row = rows.computeIfAbsent(round, _ -> new Row<>(round, validatorCount));
         List<T> previous = row.slots.set(creator, values);
         size += values.size() - previous.size();
         row.creatorCount += Integer.signum(values.size()) - Integer.signum(previous.size());
         if (row.creatorCount == 0) {
             rows.remove(round);
+            evictRow(round);
         }
     }
 

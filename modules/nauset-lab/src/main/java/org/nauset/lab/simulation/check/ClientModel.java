@@ -19,12 +19,16 @@ public final class ClientModel {
     /** What a signature covers about one entry. */
     private record SignedEntry(EntryKind kind, Bytes payload) {}
 
+    private record SignedDeadline(Bytes payload, long deadlineMillis) {}
+
     private final SimulationContext context;
     private final int memberIndex;
     private final ChangeChecker changes;
     /** By open sequence number. A value is true if every envelope that contains the entry is flagged ordered. */
     private final Map<Long, Map<SignedEntry, Boolean>> signedEntries = new HashMap<>();
 
+    /** By open sequence number, the payload that has a deadline. */
+    private final Map<Long, SignedDeadline> deadlines = new HashMap<>();
     /** By open sequence number, when it was first signed. */
     private final Map<Long, Long> signingMicros = new HashMap<>();
 
@@ -57,6 +61,10 @@ public final class ClientModel {
         }
         long sequence = envelope.getFirstSequence();
         for (Bytes payload : envelope.getPayloads()) {
+            if (envelope.hasDeadlines()) {
+                deadlines.put(sequence, new SignedDeadline(payload, envelope.getDeadlineMillis((int)
+                        (sequence - envelope.getFirstSequence()))));
+            }
             long key = computeKey(envelope.getKind(), sequence++);
             signingMicros.putIfAbsent(key, context.getNowMicros());
             signedEntries
@@ -97,7 +105,7 @@ public final class ClientModel {
         long key = computeKey(entry.kind(), entry.sequence());
         signingMicros.remove(key);
         Map<SignedEntry, Boolean> variants = signedEntries.remove(key);
-        Boolean isOrdered = variants == null ? null : variants.get(new SignedEntry(entry.kind(), entry.payload()));
+        Boolean isOrdered = variants == null ? null : variants.get(checkDeadline(block, entry));
         checkEntry(entry, entry.sequence() <= Integer.MAX_VALUE, "no_forgery");
         checkEntry(entry, !isRevoked, "permanent_revocation");
         boolean isRemoved = changes.isRemoved(memberIndex);
@@ -130,6 +138,22 @@ public final class ClientModel {
             receiptListener.accept(block.createReceipt(
                     (int) (entry.position() - block.getHeader().firstPosition())));
         }
+    }
+
+    /** Returns what the client must have signed for entry. */
+    private SignedEntry checkDeadline(CertifiedBlock block, Entry entry) {
+        SignedDeadline signed = entry.kind().isRegistration() ? null : deadlines.remove(entry.sequence());
+        if (signed != null
+                && (entry.isExpiry()
+                        || (entry.kind() == EntryKind.INSTRUCTION
+                                && entry.payload().equals(signed.payload)))) {
+            checkEntry(
+                    entry,
+                    entry.isExpiry() == (block.getHeader().timestampMillis() > signed.deadlineMillis),
+                    "true_expiry");
+            return new SignedEntry(EntryKind.INSTRUCTION, signed.payload);
+        }
+        return new SignedEntry(entry.kind(), entry.payload());
     }
 
     /** A registration has no sequence number, so each kind gets a negative key. */

@@ -14,6 +14,7 @@ import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Verdict;
+import org.nauset.consensus.message.ResharingMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.Clock;
@@ -54,6 +55,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private final Host host;
     private final ProcessMonitor monitor;
     private final SubmissionQueue queue;
+    private final ResharingFilter resharingFilter;
 
     /** The origin of a monotonic clock is arbitrary, so each process draws one. */
     private final long monotonicOffsetMillis;
@@ -73,6 +75,9 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         loop = new ProcessLoop(context.scheduler(), validator::handleFailure);
         host = options.timing().hostFactory().apply(loop::scheduleAction, context.random());
         monitor = new ProcessMonitor(cluster, validator);
+        resharingFilter = validator.isHonest()
+                ? new AcknowledgementChecker(validator.getIndex(), validator.getSecretStore())
+                : new DealerLies(cluster, validator, this);
         decorator = new ProcessDecorator(
                 cluster,
                 validator.getIndex(),
@@ -116,6 +121,9 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     public void handleMessage(int peerIndex, VerifiedMessage message) {
         context.traceEvent(() -> "v%s <- v%s %s"
                 .formatted(validator.getIndex(), peerIndex, ProcessMonitor.describeMessage(message.getMessage())));
+        if (message.getMessage() instanceof ResharingMessage resharing) {
+            resharingFilter.observeReceivedMessage(peerIndex, resharing);
+        }
         host.receiveMessage(
                 peerIndex,
                 message.getMessage(),
@@ -157,7 +165,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         RunnerPorts ports = new RunnerPorts(
                 this,
                 this,
-                cluster.network.createMemberPort(index),
+                new FilteredMemberNetwork(cluster.network.createMemberPort(index), resharingFilter),
                 store,
                 secretStore,
                 validator.isHonest() ? new CheckedEnvelopeQueue(queue, index) : queue,
@@ -229,6 +237,11 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 continue;
             }
             if (validator.isHonest() && !isValidInEpoch(envelope)) {
+                continue;
+            }
+            if (envelope.hasDeadlines()
+                    && getEpochStatus().epoch().committee().protocolVersion() < Committee.EXPIRY_PROTOCOL_VERSION) {
+                rejectionHandler.accept(envelope, ErrorCode.MALFORMED);
                 continue;
             }
             ClientRecord client = registry.findClient(envelope.getClientId());

@@ -1,6 +1,8 @@
 package org.nauset.lab.simulation.workload;
 
+import java.time.Instant;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -32,6 +34,7 @@ final class SimulatedApplication {
     /** The journal: by sequence number, the payloads without an outcome. */
     private final NavigableMap<Long, Bytes> openPayloads = new TreeMap<>();
 
+    private final Map<Long, Instant> openDeadlines = new TreeMap<>();
     private @Nullable Gateway gateway;
     private long nextOrdinal;
     private long nextSequence;
@@ -56,13 +59,13 @@ final class SimulatedApplication {
     }
 
     /** Returns the sequence number, or -1 if the gateway has refused the instruction. */
-    long submitPayload(Bytes payload) {
+    long submitPayload(Bytes payload, @Nullable Instant deadline) {
         if (gateway == null) {
             return -1;
         }
         Submission submission;
         try {
-            submission = gateway.submit(payload);
+            submission = gateway.submit(payload, deadline);
         } catch (ClientException refusal) {
             if (refusal.getCode() != ErrorCode.OVERLOADED) {
                 handleClosure(gateway, refusal);
@@ -72,6 +75,9 @@ final class SimulatedApplication {
         progressMicros = getProgressMicros();
         nextSequence = submission.sequence() + 1;
         openPayloads.put(submission.sequence(), payload);
+        if (deadline != null) {
+            openDeadlines.put(submission.sequence(), deadline);
+        }
         awaitOutcome(gateway, submission);
         return submission.sequence();
     }
@@ -98,7 +104,7 @@ final class SimulatedApplication {
     }
 
     private void openGateway() {
-        GatewayStart start = new GatewayStart(nextOrdinal, nextSequence, openPayloads, Set.of());
+        GatewayStart start = new GatewayStart(nextOrdinal, nextSequence, openPayloads, Set.of(), openDeadlines);
         Gateway opened = Gateway.open(ports, settings, start, this::handleReceipt);
         gateway = opened;
         opened.getResumedSubmissions().forEach(submission -> awaitOutcome(opened, submission));
@@ -118,6 +124,7 @@ final class SimulatedApplication {
             }
             Bytes payload = openPayloads.remove(submission.sequence());
             checkCondition(payload != null && isTrue(outcome, submission.sequence(), payload), outcome);
+            openDeadlines.remove(submission.sequence());
             progressMicros = ports.context.getNowMicros();
             ports.receipts.headMap(nextOrdinal - RETAINED_RECEIPT_COUNT).clear();
             ports.context
@@ -133,8 +140,10 @@ final class SimulatedApplication {
                 && switch (outcome.status()) {
                     case FINAL -> leaf.sequence() == sequence && leaf.kind() == EntryKind.INSTRUCTION && hasPayload;
                     case CONFLICT -> leaf.sequence() == sequence && leaf.kind() == EntryKind.INSTRUCTION && !hasPayload;
-                    case CANCELLED -> leaf.sequence() == sequence && leaf.kind() == EntryKind.CANCELLATION;
-                    case EXPIRED -> leaf.sequence() == sequence && leaf.isExpiry();
+                    case CANCELLED ->
+                        leaf.sequence() == sequence && leaf.kind() == EntryKind.CANCELLATION && !leaf.isExpiry();
+                    case EXPIRED ->
+                        leaf.sequence() == sequence && leaf.isExpiry() && openDeadlines.containsKey(sequence);
                     case REVOKED -> leaf.kind() == EntryKind.REVOCATION && !model.isSequenceFinal(sequence);
                 };
     }

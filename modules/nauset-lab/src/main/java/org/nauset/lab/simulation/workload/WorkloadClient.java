@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.workload;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.nauset.lab.simulation.check.ChangeChecker;
 import org.nauset.lab.simulation.check.ClientModel;
 import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.crypto.SigningKey;
@@ -21,6 +23,7 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
@@ -110,7 +113,7 @@ final class WorkloadClient {
         NavigableMap<Long, Bytes> accepted = new TreeMap<>();
         for (int index = 0; index < count; index++) {
             Bytes payload = random.drawBytes((int) random.drawLogUniform(1, maxPayloadBytes + 2L) - 1);
-            accepted.put(application.submitPayload(payload), payload);
+            accepted.put(application.submitPayload(payload, drawDeadline(payload)), payload);
         }
         accepted.remove(-1L);
         if (accepted.isEmpty()) {
@@ -133,8 +136,20 @@ final class WorkloadClient {
     void submitMaximalInstructions() {
         for (int index = 0; application != null && index < 2 * validators.size(); index++) {
             burstSequences.add(application.submitPayload(
-                    context.random().drawBytes(keys.getGenesis().parameters().maxPayloadBytes())));
+                    context.random().drawBytes(keys.getGenesis().parameters().maxPayloadBytes()), null));
         }
+    }
+
+    private @Nullable Instant drawDeadline(Bytes payload) {
+        if (changes.getCommittee().protocolVersion() < Committee.EXPIRY_PROTOCOL_VERSION
+                || payload.getLength() + Long.BYTES
+                        > keys.getGenesis().parameters().maxPayloadBytes()
+                || context.random().nextBoolean()) {
+            return null;
+        }
+        return Instant.ofEpochMilli(ClusterKeys.GENESIS_TIMESTAMP_MILLIS
+                + context.getNowMicros() / EventScheduler.MICROS_PER_MILLI
+                + context.random().nextLong(-1000, 1000));
     }
 
     /** Some of the gateway's envelopes also reach a second validator, as if the first had forwarded them. */

@@ -153,6 +153,7 @@ abstract class DurableGatewayContract {
 
     @Test
     void earlierGenerationCannotCommitEvenWithoutTheLock() throws Exception {
+        openActiveGateway("a").close();
         JournalSettings journal = getJournal("a");
         try (Database database = journal.opener.openDatabase(Digest.ZERO)) {
             Journal displaced = createContext(journal, 0).openJournal(database);

@@ -1,5 +1,6 @@
 package org.nauset.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -20,6 +21,14 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @Override
     void copyJournal(String sourceName, String targetName) throws IOException {
         Files.copy(directory.resolve(sourceName), directory.resolve(targetName));
+    }
+
+    @Test
+    void journalWithItsInodeButANewLockFileIsFenced() throws Exception {
+        openActiveGateway("a").close();
+        Files.delete(directory.resolve("a.lock"));
+        openActiveGateway("a");
+        assertThat(cluster.getLedger().getEntries()).hasSize(MAX_PENDING_SPAN);
     }
 
     @Test

@@ -44,8 +44,7 @@ public final class SqliteDatabase implements Database {
     @Override
     public boolean tryLock() throws SQLException {
         try {
-            lockChannel = FileChannel.open(
-                    Path.of(file.toRealPath() + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            lockChannel = FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (lockChannel.tryLock() == null) {
                 throw new OverlappingFileLockException();
             }
@@ -57,12 +56,13 @@ public final class SqliteDatabase implements Database {
         }
     }
 
+    /** A restored file may reuse the inode number, but no copy preserves the change time of the lock file. */
     @Override
     public String readStorageId() throws SQLException {
         try {
-            return String.valueOf(Files.getAttribute(file, "unix:ino"));
+            return Files.getAttribute(file, "unix:ino") + "/" + Files.getAttribute(getLockFile(), "unix:ctime");
         } catch (IOException exception) {
-            throw new SQLException("cannot read the inode number of " + file + ": " + exception, exception);
+            throw new SQLException("cannot read the attributes of " + file + ": " + exception, exception);
         }
     }
 
@@ -73,5 +73,9 @@ public final class SqliteDatabase implements Database {
         } catch (IOException exception) {
             throw new SQLException("cannot unlock " + file + ": " + exception, exception);
         }
+    }
+
+    private Path getLockFile() throws IOException {
+        return Path.of(file.toRealPath() + ".lock");
     }
 }

@@ -46,7 +46,8 @@ def main() -> None:
         # Gateways 0 and 4 belong to the same member, so they use the same validator.
         results = run_load(deployment, gateway, LATENCY_RATE, arguments.seconds, deployment.cluster_directory / "gateways/4.toml")
         results += run_load(deployment, gateway, SUSTAINED_RATE, arguments.seconds)
-        for name, result in zip([f"http_{LATENCY_RATE}", f"plain_{LATENCY_RATE}", f"http_{SUSTAINED_RATE}"], results, strict=True):
+        names = [f"http_{LATENCY_RATE}", f"plain_{LATENCY_RATE}", f"http_{SUSTAINED_RATE}"]
+        for name, result in zip(names, results, strict=True):
             print(arguments.journal, name, json.dumps(result))
         final_count = sum(result["final_count"] for result in results)
         print(f"export_entries_per_second={final_count / time_export(deployment):.0f}")

@@ -119,7 +119,8 @@ def find_violations(deployment: Deployment, keys: list[str], replies: list[tuple
     for entry in deployment.read_entries():
         if entry["kind"] == "instruction":
             positions[base64.b64decode(entry["payload_base64"])].append(entry["position"])
-    violations = [f"unknown payload at positions={positions[payload]}" for payload in positions.keys() - map(create_payload, keys)]
+    unknown_payloads = positions.keys() - map(create_payload, keys)
+    violations = [f"unknown payload at positions={positions[payload]}" for payload in unknown_payloads]
     for key, position in replies:
         if positions[create_payload(key)] != [position]:
             violations.append(f"key={key} has positions={positions[create_payload(key)]}; its reply was {position}")

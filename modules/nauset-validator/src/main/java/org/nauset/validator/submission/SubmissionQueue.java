@@ -60,6 +60,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
     private final MemberShares shares;
     private final GatewayShares gatewayShares = new GatewayShares();
     private final BacklogDetector backlogs = new BacklogDetector();
+    private final BacklogRamp ramp = new BacklogRamp();
     private final RunQueue queued = new RunQueue();
     private final IdentityHashMap<List<Envelope>, List<Submission>> inFlight = new IdentityHashMap<>();
     private final Map<Digest, Submission> submissionsByKey = new HashMap<>();
@@ -306,8 +307,11 @@ public final class SubmissionQueue implements EnvelopeQueue {
         }
         // Newer submissions of other members may precede older ones in the queue, and must not block them.
         List<Submission> deferred = new ArrayList<>();
+        double availableCost = ramp.startUnit(queued.getCost(), nowMillis);
         Submission next;
-        while ((next = queued.peekSubmission()) != null && outstandingCost - queued.getCost() < MAX_IN_FLIGHT_COST) {
+        while ((next = queued.peekSubmission()) != null
+                && availableCost > 0
+                && outstandingCost - queued.getCost() < MAX_IN_FLIGHT_COST) {
             if (next.acceptedMillis > ancestry.getMaxAcceptedMillis()) {
                 queued.removeSubmission();
                 deferred.add(next);
@@ -320,6 +324,7 @@ public final class SubmissionQueue implements EnvelopeQueue {
                     break;
                 }
                 submissions.add(next);
+                availableCost -= next.cost;
                 envelopes.add(next.envelope);
             }
             queued.removeSubmission();

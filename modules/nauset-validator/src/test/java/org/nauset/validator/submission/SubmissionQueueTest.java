@@ -71,6 +71,17 @@ final class SubmissionQueueTest {
     }
 
     @Test
+    void spreadsTheEnvelopesOfAStallOverSixUnits() {
+        queue.takeEnvelopes(ancestry);
+        IntStream.range(0, 80)
+                .forEach(gateway -> submitEnvelope(envelopes.createEnvelope(OWN_INDEX, gateway, 0, 1, 5000)));
+        clock.advanceTime(2000);
+
+        assertThat(IntStream.range(0, 7).map(_ -> queue.takeEnvelopes(ancestry).size()))
+                .containsExactly(10, 12, 13, 14, 15, 16, 0);
+    }
+
+    @Test
     void dropsDuplicateUntilCompletionAndNotifiesEachSubmitterOnce() {
         Envelope envelope = envelopes.createEnvelope(0, 0, 1, 10);
         Envelope copy = Envelope.decode(Bytes.wrap(envelope.getEncoded().toByteArray()));

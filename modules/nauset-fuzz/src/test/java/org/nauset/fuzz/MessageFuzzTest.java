@@ -1,5 +1,6 @@
 package org.nauset.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -18,9 +19,17 @@ import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.control.CancelRecord;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Codec;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.Envelope;
@@ -33,6 +42,8 @@ class MessageFuzzTest {
     private static final MessageVerifier VERIFIER = new MessageVerifier(SampleMessages.CLUSTER);
     private static final Codec<PeerMessage> MESSAGE_CODEC = SampleMessages.createCodec(PeerMessage.Type.UNIT);
     private static final ClientRegistry REGISTRY = new Ledger(SampleMessages.CLUSTER).getRegistry();
+    private static final StartRecord START =
+            SampleChange.approveProposal(new ProposalBuilder(SampleChange.EPOCH.committee(), 0).build(), 5);
 
     @MethodSource("listPeerMessages")
     @FuzzTest
@@ -63,6 +74,20 @@ class MessageFuzzTest {
                 MalformedException.class,
                 () -> UnitPayload.parseEnvelopes(
                         Bytes.wrap(input), SampleValues.GENESIS.parameters(), Committee.NEWEST_PROTOCOL_VERSION));
+    }
+
+    /** Any validator can put a record in a unit, and another exception would stop all validators at that block. */
+    @MethodSource("listControlRecords")
+    @FuzzTest
+    void fuzzControlRecord(byte[] input) throws Exception {
+        FuzzSupport.checkParser(input, MalformedException.class, () -> {
+            ControlRecord record = ControlRecord.decode(Bytes.wrap(input));
+            assertThat(record.encode()).isEqualTo(Bytes.wrap(input));
+            ChangeState state = ChangeState.isApproval(record)
+                    ? ChangeState.INITIAL
+                    : ChangeState.INITIAL.applyRecord(START, SampleChange.EPOCH.committee());
+            state.verifyRecord(record, SampleChange.EPOCH, SampleChange.DECODER);
+        });
     }
 
     @MethodSource("listCheckpoints")
@@ -118,6 +143,15 @@ class MessageFuzzTest {
     static Stream<byte[]> listUnitPayloads() {
         return FuzzSupport.createSeeds(
                 seed -> new SampleValues(seed).createUnit().payload());
+    }
+
+    static Stream<byte[]> listControlRecords() {
+        return Stream.of(
+                        START,
+                        new CancelRecord(0, Signatures.NONE),
+                        START.createDealingRecord(0, Digest.ZERO),
+                        START.createReadyRecord(SampleChange.EPOCH.keys()))
+                .map(record -> SampleChange.signRecord(record, 7).encode().toByteArray());
     }
 
     static Stream<byte[]> listCheckpoints() {

@@ -171,6 +171,32 @@ class EpochFailureTest {
         changes.waitForVoters(0, 1, 2);
     }
 
+    /** The ready record is in the block of its unit's round or in the next, which the round two above decides. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void validatorThatAloneHasDecidedTheLastBlockStillLinksTheDecidingUnits(int roundDistance) {
+        startCluster(_ -> {});
+        List<ControlRecord> sentRecords = observeRecords();
+        ControlRecord start = changes.submitProposal(proposal -> proposal);
+        cluster.waitUntil("the ready record", () -> sentRecords.stream().anyMatch(ReadyRecord.class::isInstance));
+        long round = cluster.getStatus(0).lastSignedRound() + roundDistance;
+        cluster.limitRounds(round);
+        cluster.limitRounds(0, round - 1);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 3
+                && delivery.recipient() != 0
+                && delivery.message() instanceof UnitMessage message
+                && message.unit().getHeader().round() == round);
+        cluster.runFor(400);
+        assertThat(cluster.getStatus(0).decidedHeight())
+                .isGreaterThan(cluster.getStatus(1).decidedHeight());
+
+        cluster.stopValidator(3);
+        cluster.resumeRounds();
+
+        changes.completeChange(start);
+        changes.waitForVoters(0, 1, 2);
+    }
+
     @Test
     void wipedValidatorSignsNothingInAnEpochThatItHasLeft() {
         startCluster(_ -> {});

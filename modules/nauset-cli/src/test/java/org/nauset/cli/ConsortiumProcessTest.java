@@ -26,6 +26,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The life of a consortium of four, as processes: ceremony, enrolment, a move with a new TLS key, and revocation. */
@@ -56,6 +57,16 @@ class ConsortiumProcessTest {
             startValidator(index);
         }
         waitUntilReady();
+        assertThat(runCommand(
+                                "reconfigure",
+                                "status",
+                                "--config",
+                                getMemberFile(0, "member.toml"),
+                                "--wait-for-epoch=1")
+                        .assertSuccess()
+                        .output())
+                .contains("\"protocol_version\":" + Committee.NEWEST_PROTOCOL_VERSION);
+
         Path gatewayConfig = createClient("gateway");
         Path readerConfig = createClient("reader");
         runMemberCommand(0, "enrol", gatewayConfig.resolveSibling("identity.json"))

@@ -30,8 +30,10 @@ import org.nauset.consensus.fetch.UnitFetcher;
 import org.nauset.consensus.fork.AlertCertificates;
 import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.AlertSigner;
+import org.nauset.consensus.fork.ForkAnnouncer;
 import org.nauset.consensus.fork.ForkFetchPolicy;
 import org.nauset.consensus.fork.ForkRegistry;
+import org.nauset.consensus.fork.VariantQuota;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.Alert;
@@ -109,6 +111,9 @@ public final class ConsensusCore implements EpochCore {
     private final FetchServer fetchServer;
     private final ForkRegistry forks;
     private final AlertCertificates certificates;
+    private final VariantQuota quota;
+    private final ForkAnnouncer announcer;
+    private final ForkFetchPolicy forkFetchPolicy;
     private final AlertSender alertSender;
     private final AlertSigner alertSigner;
     /** The signers of an invalid beacon, checkpoint or alert share. */
@@ -152,17 +157,14 @@ public final class ConsensusCore implements EpochCore {
         admission = new UnitAdmission(committee, graph, pendingUnits, resolver, ports, new AdmissionListener());
         forks = new ForkRegistry(context);
         certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
-        alertSender = new AlertSender(context, graph, forks, certificates, shareOffenders);
+        quota = new VariantQuota(context, forks);
+        announcer = new ForkAnnouncer(context, graph, forks, quota, this::pushVariants);
+        forkFetchPolicy = new ForkFetchPolicy(context, forks, quota);
+        alertSender = new AlertSender(context, graph, forks, certificates, quota, announcer, shareOffenders);
         alertSigner = new AlertSigner(context, graph, forks);
 
         deliveries = new DeliveryTracker(context);
-        fetcher = new UnitFetcher(
-                context,
-                graph,
-                pendingUnits,
-                resolver,
-                new ForkFetchPolicy(context, forks, alertSender, certificates),
-                deliveries);
+        fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forkFetchPolicy, deliveries);
         fetchServer = new FetchServer(context, graph, alertSender, certificates);
         beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
         orderer =
@@ -266,11 +268,9 @@ public final class ConsensusCore implements EpochCore {
                 if (forks.verifyNewProof(peer, proof)) {
                     handleForkProof(proof);
                 }
+                forkFetchPolicy.observeProof(peer, proof.getForker());
             }
-            case Alert alert -> {
-                alertSigner.handleAlert(peer, alert);
-                alertSender.observeAlert(peer, alert);
-            }
+            case Alert alert -> alertSigner.handleAlert(peer, alert);
             case AlertShare share -> alertSender.handleShare(peer, share);
             case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
             case ResharingMessage _ -> {}
@@ -293,6 +293,7 @@ public final class ConsensusCore implements EpochCore {
         ports.store().runMaintenance(context.getNowMillis());
         chain.certifyBlocks();
         long deadlineMillis = Math.min(synchronizer.runStep(), alertSender.sendAlertsIfDue());
+        deadlineMillis = Math.min(deadlineMillis, announcer.announceForksIfDue());
         if (context.getNowMillis() >= pendingRetryMillis) {
             pendingRetryMillis = context.getNowMillis() + PENDING_RETRY_MILLIS;
             admission.retryPendingUnits();
@@ -423,8 +424,17 @@ public final class ConsensusCore implements EpochCore {
     private void handleForkProof(ForkProof proof) {
         if (!forks.isMuted(proof.getForker())) {
             forks.addProof(proof);
+            quota.openQuota(
+                    proof.getForker(),
+                    Math.max(graph.getHighestRound(), peerHeights.getClusterHeight()),
+                    pendingUnits.listUnits());
+            forkFetchPolicy.handleMuting(proof.getForker());
             requestPendingRetry();
         }
+    }
+
+    private void pushVariants(List<UnitReference> variants) {
+        fetchServer.pushVariants(variants);
     }
 
     private void requestPendingRetry() {
@@ -438,8 +448,15 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
+        public void requestPermission(int peer, UnitReference reference) {
+            if (certificates.lacksCertificate(reference)) {
+                quota.chargeUnit(peer, reference);
+            }
+        }
+
+        @Override
         public UnitAdmission.Permission getPermission(UnitReference reference) {
-            if (!certificates.lacksCertificate(reference)) {
+            if (!certificates.lacksCertificate(reference) || quota.isPermitted(reference)) {
                 return UnitAdmission.Permission.GRANTED;
             }
             return certificates.isVerifyingCertificate(reference)
@@ -451,7 +468,7 @@ public final class ConsensusCore implements EpochCore {
         public void handleAdmittedUnit(AdmittedUnit unit) {
             UnitHeader header = unit.getHeader();
             fetcher.handleAdmittedUnit(unit);
-            alertSender.handleAdmittedUnit(unit);
+            announcer.handleAdmittedUnit(unit);
             if (!forks.isMuted(header.creator())) {
                 fetchServer.forwardUnit(unit);
             }

@@ -24,7 +24,7 @@ public final class UnitAdmission {
     /** While the disk is this far behind, received units are dropped. It is over a second of the highest load. */
     private static final long MAX_STORE_BACKLOG_BYTES = 128L << 20;
 
-    /** Whether a unit may be admitted. A muted creator's unit needs a certified alert that lists it. */
+    /** Whether a unit may be admitted. A muted creator's unit needs a certified alert or a peer's quota. */
     public enum Permission {
         GRANTED,
         /** The certificate is being verified, so the unit stays pending. */
@@ -35,6 +35,9 @@ public final class UnitAdmission {
     /** The consequences of admission. */
     public interface Listener {
         void handleForkProof(ForkProof proof);
+
+        /** Called before {@link #getPermission} for each received unit that is not satisfied. */
+        void requestPermission(int peer, UnitReference reference);
 
         Permission getPermission(UnitReference reference);
 
@@ -77,7 +80,11 @@ public final class UnitAdmission {
             return false;
         }
         detectFork(unit.unit().signedHeader());
-        if (graph.isSatisfied(reference) || listener.getPermission(reference) == Permission.DENIED) {
+        if (graph.isSatisfied(reference)) {
+            return false;
+        }
+        listener.requestPermission(peer, reference);
+        if (listener.getPermission(reference) == Permission.DENIED) {
             return false;
         }
         PendingUnit known = pendingUnits.findUnit(reference);

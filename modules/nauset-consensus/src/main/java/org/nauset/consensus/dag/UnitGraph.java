@@ -87,6 +87,10 @@ public final class UnitGraph {
         return units.findFirst(round, creator);
     }
 
+    public List<AdmittedUnit> listVariants(long round, int creator) {
+        return units.getValues(round, creator);
+    }
+
     /** More than 1 only after a fork. */
     public int countUnits(long round, int creator) {
         return units.getValues(round, creator).size();

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.ServingBudget;
 import org.nauset.consensus.dag.AdmittedUnit;
@@ -86,12 +87,18 @@ public final class FetchServer {
         pusher.forwardUnit(unit);
     }
 
+    public void pushVariants(List<UnitReference> variants) {
+        pusher.pushVariants(variants, null);
+    }
+
     /** A request for a forker's unit waits for its certificate, which saves the requester a retry. */
     public void serveRequests() {
-        alertSender.takeNewCertificates().forEach(pusher::pushVariants);
+        alertSender
+                .takeNewCertificates()
+                .forEach(certificate -> pusher.pushVariants(certificate.alert().units(), certificate));
         waitingRequests.entrySet().removeIf(entry -> {
-            boolean isReady =
-                    !alertSender.isAwaitingCertificate(entry.getValue().missingCreators());
+            boolean isReady = !alertSender.isAwaitingCertificate(
+                    entry.getKey(), entry.getValue().missingCreators());
             if (isReady) {
                 serveRequest(entry.getKey(), entry.getValue());
             }
@@ -122,7 +129,7 @@ public final class FetchServer {
         }
         Collection<AdmittedUnit> ancestors =
                 collectAncestors(anchor, request, graph.getNewestRound(peer) - SERVED_ROUNDS_BELOW_PEER);
-        Reply reply = new Reply(peer, budgetBytes);
+        Reply reply = new Reply(peer, budgetBytes, reference -> isRequestedParent(anchor, request, reference));
         for (AdmittedUnit unit : ancestors) {
             UnitReference reference = unit.getReference();
             if (!request.holdings().get(reference.creator()).isPending(reference.round())
@@ -191,9 +198,11 @@ public final class FetchServer {
         long sentBytes;
         private final int peer;
         private final long budgetBytes;
+        private final Predicate<UnitReference> isNamed;
         private final Set<AlertCertificate> sentCertificates = new HashSet<>();
 
-        Reply(int peer, long budgetBytes) {
+        Reply(int peer, long budgetBytes, Predicate<UnitReference> isNamed) {
+            this.isNamed = isNamed;
             this.peer = peer;
             this.budgetBytes = budgetBytes;
         }
@@ -201,11 +210,12 @@ public final class FetchServer {
         void sendUnit(AdmittedUnit unit) {
             UnitReference reference = unit.getReference();
             if (sentBytes >= budgetBytes
-                    || certificates.lacksCertificate(reference)
-                    || pusher.consumePush(peer, reference)
-                    || !sentUnits.add(unit)) {
+                    || sentUnits.contains(unit)
+                    || !alertSender.recordRequest(peer, reference, () -> isNamed.test(reference))
+                    || pusher.consumePush(peer, reference)) {
                 return;
             }
+            sentUnits.add(unit);
             AlertCertificate certificate = certificates.findCertificate(reference);
             if (certificate != null && sentCertificates.add(certificate)) {
                 ports.network().send(peer, certificate);

@@ -195,6 +195,7 @@ public final class UnitFetcher {
             }
             PendingUnit oldest = pendingUnits.findOldestUnit(peer);
             if (oldest != null
+                    && !forkPolicy.isForker(peer)
                     && source.request == null
                     && !source.isRetryDelayed(nowMillis, RETRY_DELAY_MILLIS)
                     && (!failedSources.hasFailed(peer) || nowMillis >= oldest.getReceivedMillis() + CLAIM_MILLIS)

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.ServingBudget;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fork.AlertSender;
+import org.nauset.consensus.fork.ForkAnnouncer;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.RelaySubscription;
@@ -19,7 +21,7 @@ import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Sends other creators' units that a peer would otherwise fetch: those it has subscribed to, and the own variants of a
- * fork. They are charged to the budget of fetch replies, so a liar obtains no more bytes by subscribing.
+ * fork. The former are charged to the budget of fetch replies, so a liar obtains no more bytes by subscribing.
  */
 final class UnitPusher {
     /** What the socket write of one unit costs. */
@@ -75,14 +77,14 @@ final class UnitPusher {
         }
     }
 
-    /** Sends the certificate of an own alert, and those of its recent units that a peer may lack. Colluders' units can link any of them. */
-    void pushVariants(AlertCertificate certificate) {
+    /** Sends those of the recent variants that a peer may lack, after their certificate if there is one. */
+    void pushVariants(List<UnitReference> variants, @Nullable AlertCertificate certificate) {
         int ownIndex = context.getOwnIndex();
-        long lowestRound = graph.getNewestRound(ownIndex) - AlertSender.RECENT_ROUND_COUNT;
+        long lowestRound = graph.getNewestRound(ownIndex) - ForkAnnouncer.RECENT_ROUND_COUNT;
         recipientsByVariant.keySet().removeIf(variant -> variant.round() < lowestRound);
-        Bytes encodedCertificate = certificate.encode();
+        Bytes encodedCertificate = certificate == null ? Bytes.EMPTY : certificate.encode();
         BitSet certifiedPeers = new BitSet();
-        for (UnitReference variant : certificate.alert().units()) {
+        for (UnitReference variant : variants) {
             AdmittedUnit unit = variant.round() >= lowestRound ? graph.findUnit(variant) : null;
             if (unit == null || !graph.isCached(unit)) {
                 continue;
@@ -91,12 +93,8 @@ final class UnitPusher {
             Bytes encoded = message.encode();
             BitSet recipients = new BitSet();
             for (int peer = 0; peer < context.getValidatorCount(); peer++) {
-                if (peer != ownIndex
-                        && !isLinkedBy(peer, variant)
-                        && !alertSender.isListedBy(peer, variant)
-                        && tryChargePeer(peer, encoded.getLength())) {
-                    if (!certifiedPeers.get(peer)) {
-                        budget.addDebt(peer, encodedCertificate.getLength());
+                if (peer != ownIndex && !isLinkedBy(peer, variant) && hasSendCapacity(peer, encoded.getLength())) {
+                    if (certificate != null && !certifiedPeers.get(peer)) {
                         context.ports().network().sendEncoded(peer, certificate, encodedCertificate);
                     }
                     context.ports().network().sendEncoded(peer, message, encoded);
@@ -123,9 +121,12 @@ final class UnitPusher {
         return child != null && child.getStrongParentDigests().contains(parent.digest());
     }
 
+    private boolean hasSendCapacity(int peer, long frameBytes) {
+        return frameBytes <= context.ports().network().getSendCapacityBytes(peer) / 2;
+    }
+
     private boolean tryChargePeer(int peer, long frameBytes) {
-        if (budget.getDebtBytes(peer) >= MAX_DEBT_BYTES
-                || frameBytes > context.ports().network().getSendCapacityBytes(peer) / 2) {
+        if (budget.getDebtBytes(peer) >= MAX_DEBT_BYTES || !hasSendCapacity(peer, frameBytes)) {
             return false;
         }
         budget.addDebt(peer, frameBytes + WRITE_COST_BYTES);

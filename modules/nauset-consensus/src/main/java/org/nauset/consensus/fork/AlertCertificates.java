@@ -2,7 +2,6 @@ package org.nauset.consensus.fork;
 
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,6 @@ public final class AlertCertificates {
     private final Map<AlertCertificate, Integer> unverified = new LinkedHashMap<>();
 
     private final BitSet forgingPeers = new BitSet();
-    private final Map<Integer, BitSet> pushedForkersByPeer = new HashMap<>();
     private boolean isVerifying;
 
     /** @param verdictListener runs after each verification, whatever its result */
@@ -65,9 +63,6 @@ public final class AlertCertificates {
 
     /** Verifies the certificate on a worker, if it lists a unit that needs one. */
     public void handleCertificate(int peer, AlertCertificate certificate) {
-        if (certificate.alert().sender() == peer) {
-            getPushedForkers(peer).or(certificate.alert().collectForkers());
-        }
         if (forgingPeers.get(peer)
                 || Collections.frequency(unverified.values(), peer) >= MAX_UNVERIFIED_PER_PEER
                 || !isNeeded(certificate)
@@ -105,11 +100,6 @@ public final class AlertCertificates {
             }
             return isObsolete;
         });
-    }
-
-    /** The forkers in the own certificates that peer has sent. */
-    BitSet getPushedForkers(int peer) {
-        return pushedForkersByPeer.computeIfAbsent(peer, _ -> new BitSet());
     }
 
     void storeCertificate(Digest alertDigest, AlertCertificate certificate) {

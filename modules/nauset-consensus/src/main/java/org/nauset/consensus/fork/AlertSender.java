@@ -1,21 +1,21 @@
 package org.nauset.consensus.fork;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
-import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.threshold.ShareCombiner;
 import org.nauset.protocol.encoding.Bytes;
@@ -23,14 +23,13 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * Has a quorum certify the units that this validator admitted before it muted their creators. One alert covers all
- * forkers that were muted since the previous one, because every alert costs every validator a signature and a pairing.
- * See journal/fork-alerts.md.
+ * Has a quorum certify the units of muted creators that this validator has admitted without a certificate. Every alert
+ * costs every validator a signature and a sync, so it is sent only when a peer needs it or no {@link VariantQuota} is
+ * open. Peers sign few alerts per forker, so the second one closes the quota. See journal/fork-alerts.md.
  */
 public final class AlertSender {
-    /** A fork stops the rounds, so peers lack only units that are at most this far below the newest own one. */
-    public static final int RECENT_ROUND_COUNT = 2;
-
+    /** Liars can demand alerts, so the second one waits until the honest pushes have arrived. */
+    private static final long MIN_QUOTA_MILLIS = 1000;
     /** Alerts are at least this far apart, and 1 ms per validator, because their cost grows with the validator count. */
     private static final long MIN_ALERT_INTERVAL_MILLIS = 40;
     /** The longest round trip between busy validators. An alert that is still uncertified then may lack a quorum. */
@@ -44,20 +43,25 @@ public final class AlertSender {
     private final UnitGraph graph;
     private final ForkRegistry forks;
     private final AlertCertificates certificates;
+    private final VariantQuota quota;
+    private final ForkAnnouncer announcer;
     private final ShareCombiner combiner;
 
     /** Not yet certified, by digest. */
     private final Map<Digest, OpenAlert> openAlerts = new TreeMap<>();
 
-    /** The forkers whose units have been examined since the start. */
-    private final BitSet examinedForkers = new BitSet();
+    /** The forkers without a quota whose units have all been listed. */
+    private final BitSet finishedForkers = new BitSet();
+    /** The forkers that have had an alert since the start. */
+    private final BitSet alertedForkers = new BitSet();
 
+    private final BitSet demandedForkers = new BitSet();
+    private final BitSet demandingPeers = new BitSet();
     private final BitSet unsyncedForkers = new BitSet();
-    private final NavigableMap<UnitReference, BitSet> listingPeers = new TreeMap<>();
-    private final List<AlertCertificate> newCertificates = new ArrayList<>();
-    /** By forker, until when peers are expected to push its units, once the own alert is certified. */
-    private final long[] pushDeadlinesMillis;
+    /** The peers that have requested a unit without a certificate. */
+    private final NavigableMap<UnitReference, BitSet> requestersByUnit = new TreeMap<>();
 
+    private final List<AlertCertificate> newCertificates = new ArrayList<>();
     private long nextAlertMillis = Long.MIN_VALUE;
 
     public AlertSender(
@@ -65,13 +69,15 @@ public final class AlertSender {
             UnitGraph graph,
             ForkRegistry forks,
             AlertCertificates certificates,
+            VariantQuota quota,
+            ForkAnnouncer announcer,
             BitSet shareOffenders) {
+        this.quota = quota;
+        this.announcer = announcer;
         this.context = context;
         this.graph = graph;
         this.forks = forks;
         this.certificates = certificates;
-        pushDeadlinesMillis = new long[context.getValidatorCount()];
-        Arrays.fill(pushDeadlinesMillis, Long.MIN_VALUE);
         combiner = new ShareCombiner(
                 context.cluster().getCheckpointThresholdKey(),
                 context.cluster().getSchemes(),
@@ -91,53 +97,58 @@ public final class AlertSender {
 
     /** Returns when to call it again. After a restart it finds the units whose alert did not reach the disk. */
     public long sendAlertsIfDue() {
-        if (forks.getForkerCount() == examinedForkers.cardinality()) {
-            return Long.MAX_VALUE;
+        BitSet dueForkers = listDueForkers();
+        if (dueForkers.isEmpty()) {
+            return demandedForkers.isEmpty() ? Long.MAX_VALUE : context.getNowMillis() + MIN_ALERT_INTERVAL_MILLIS;
         }
         if (context.getNowMillis() < nextAlertMillis) {
             return nextAlertMillis;
         }
         nextAlertMillis = context.getNowMillis() + Math.max(MIN_ALERT_INTERVAL_MILLIS, context.getValidatorCount());
         List<UnitReference> units = new ArrayList<>();
-        for (int forker : listNewForkers().stream().toArray()) {
-            examinedForkers.set(forker);
+        for (int forker : dueForkers.stream().toArray()) {
+            if (alertedForkers.get(forker)) {
+                quota.closeQuota(forker);
+            }
+            alertedForkers.set(forker);
+            demandedForkers.clear(forker);
+            finishedForkers.set(forker, !quota.isOpen(forker));
             List<UnitReference> forkerUnits = listUnitsWithoutAlert(forker);
             if (units.size() + forkerUnits.size() > Alert.MAX_UNIT_COUNT) {
-                sendAlert(units);
+                sendAlerts(units);
                 units.clear();
             }
             units.addAll(forkerUnits);
         }
-        sendAlert(units);
+        sendAlerts(units);
         return Long.MAX_VALUE;
     }
 
-    /** Covers an own unit that becomes durable after the alert, or that links a muted creator because a quorum needs it. */
-    public void handleAdmittedUnit(AdmittedUnit unit) {
-        if (unit.getReference().creator() == context.getOwnIndex()) {
-            broadcastParentList(unit, examinedForkers);
+    /**
+     * Returns whether to send an admitted unit to peer. A peer that names an uncertified unit for the second time has
+     * probably refused it, which demands an alert.
+     */
+    public boolean recordRequest(int peer, UnitReference unit, BooleanSupplier isNamed) {
+        if (!certificates.lacksCertificate(unit)) {
+            return true;
         }
+        if (!quota.isOpen(unit.creator())) {
+            return false;
+        }
+        if (isNamed.getAsBoolean() && needsAlert(Objects.requireNonNull(graph.findUnit(unit)))) {
+            BitSet requesters = requestersByUnit.computeIfAbsent(unit, _ -> new BitSet());
+            if (requesters.get(peer)) {
+                demandedForkers.set(unit.creator());
+                demandingPeers.set(peer);
+            }
+            requesters.set(peer);
+        }
+        return true;
     }
 
     /** True if a peer may need the unit's parent list. */
     public boolean linksForker(AdmittedUnit unit) {
-        return unit.getHeader().strongParentCreators().intersects(examinedForkers);
-    }
-
-    /** A peer's alert shows which recent units need not be pushed to it. */
-    public void observeAlert(int peer, Alert alert) {
-        long lowestRound = graph.getNewestRound(context.getOwnIndex()) - RECENT_ROUND_COUNT;
-        listingPeers.headMap(new UnitReference(0, lowestRound, Digest.ZERO)).clear();
-        alert.units().reversed().stream()
-                .takeWhile(unit -> unit.round() >= lowestRound)
-                .filter(unit -> graph.findUnit(unit) != null)
-                .forEach(unit ->
-                        listingPeers.computeIfAbsent(unit, _ -> new BitSet()).set(peer));
-    }
-
-    public boolean isListedBy(int peer, UnitReference recentUnit) {
-        BitSet peers = listingPeers.get(recentUnit);
-        return peers != null && peers.get(peer);
+        return forks.linksForker(unit.getHeader());
     }
 
     /** True if an alert that should be certified by now lacks this peer's share. */
@@ -159,22 +170,13 @@ public final class AlertSender {
         }
     }
 
-    /** True if a certificate for units of one of these creators is expected within a round trip. */
-    public boolean isAwaitingCertificate(BitSet creators) {
-        return listUncertifiedForkers().intersects(creators);
+    /** True if peer needs a certificate for units of one of these creators, which is expected within a round trip. */
+    public boolean isAwaitingCertificate(int peer, BitSet creators) {
+        return listUncertifiedForkers().stream()
+                .anyMatch(forker -> creators.get(forker) && (demandingPeers.get(peer) || !quota.isOpen(forker)));
     }
 
-    /** The forkers whose units peers are about to push. Their alerts take about as long as the own one. */
-    BitSet listPushedForkers() {
-        BitSet forkers = listUncertifiedForkers();
-        long nowMillis = context.getNowMillis();
-        examinedForkers.stream()
-                .filter(forker -> nowMillis < pushDeadlinesMillis[forker])
-                .forEach(forkers::set);
-        return forkers;
-    }
-
-    /** Returns the own alerts that were certified since the previous call. */
+    /** Returns the own alerts that were certified since the previous call, if their units have not been pushed. */
     public List<AlertCertificate> takeNewCertificates() {
         List<AlertCertificate> taken = List.copyOf(newCertificates);
         newCertificates.clear();
@@ -183,6 +185,9 @@ public final class AlertSender {
 
     /** Gives up the alerts whose units are all below the floor. */
     public void pruneAlerts() {
+        requestersByUnit
+                .headMap(new UnitReference(0, graph.getFloor(), Digest.ZERO))
+                .clear();
         openAlerts.entrySet().stream()
                 .filter(entry -> entry.getValue().alert().getHighestRound() < graph.getFloor())
                 .map(Map.Entry::getKey)
@@ -191,7 +196,7 @@ public final class AlertSender {
     }
 
     private BitSet listUncertifiedForkers() {
-        BitSet forkers = listNewForkers();
+        BitSet forkers = listDueForkers();
         forkers.or(unsyncedForkers);
         for (OpenAlert open : openAlerts.values()) {
             if (context.getNowMillis() < open.createdMillis() + CERTIFICATION_MILLIS) {
@@ -199,13 +204,6 @@ public final class AlertSender {
             }
         }
         return forkers;
-    }
-
-    /** A peer with another variant cannot match the control hash. The list also exposes forks that nobody has proven yet. */
-    private void broadcastParentList(@Nullable AdmittedUnit ownUnit, BitSet forkers) {
-        if (ownUnit != null && ownUnit.getHeader().strongParentCreators().intersects(forkers)) {
-            context.outbox().broadcast(new FetchReply(ownUnit.getReference(), ownUnit.getStrongParentDigests()));
-        }
     }
 
     private List<Alert> listUnsignedAlerts(int peer, long beforeMillis) {
@@ -221,30 +219,42 @@ public final class AlertSender {
         context.ports().store().putSafetyRecord(KEY_PREFIX + digest, Bytes.EMPTY);
     }
 
-    private BitSet listNewForkers() {
+    private BitSet listDueForkers() {
         BitSet forkers = forks.copyForkers();
-        forkers.andNot(examinedForkers);
+        forkers.andNot(finishedForkers);
+        for (int forker = forkers.nextSetBit(0); forker >= 0; forker = forkers.nextSetBit(forker + 1)) {
+            boolean isPostponed = alertedForkers.get(forker)
+                    && quota.isOpenedAfter(forker, context.getNowMillis() - MIN_QUOTA_MILLIS);
+            forkers.set(forker, !quota.isOpen(forker) || (demandedForkers.get(forker) && !isPostponed));
+        }
         return forkers;
     }
 
-    /** The units that peers may fetch from here and that neither a certificate nor an open alert lists. */
     private List<UnitReference> listUnitsWithoutAlert(int forker) {
         return LongStream.rangeClosed(graph.getFloor(), graph.getHighestRound())
-                .mapToObj(round -> graph.findFirstUnit(round, forker))
-                .filter(unit -> unit != null && !graph.isInOldBlock(unit))
+                .mapToObj(round -> graph.listVariants(round, forker))
+                .flatMap(List::stream)
+                .filter(this::needsAlert)
                 .map(AdmittedUnit::getReference)
-                .filter(unit -> certificates.findCertificate(unit) == null
-                        && openAlerts.values().stream()
-                                .noneMatch(open -> open.alert().listsUnit(unit)))
                 .toList();
     }
 
-    private void sendAlert(List<UnitReference> units) {
-        if (units.isEmpty()) {
-            forks.broadcastNewProofs();
-            return;
+    /** True if peers may fetch the unit from here, and neither a certificate nor an open alert lists it. */
+    private boolean needsAlert(AdmittedUnit unit) {
+        return !graph.isInOldBlock(unit)
+                && certificates.findCertificate(unit.getReference()) == null
+                && openAlerts.values().stream().noneMatch(open -> open.alert().listsUnit(unit.getReference()));
+    }
+
+    private void sendAlerts(List<UnitReference> units) {
+        for (List<UnitReference> part : Lists.partition(units.stream().sorted().toList(), Alert.MAX_UNIT_COUNT)) {
+            sendAlert(new Alert(context.getOwnIndex(), List.copyOf(part)));
         }
-        Alert alert = new Alert(context.getOwnIndex(), units.stream().sorted().toList());
+    }
+
+    private void sendAlert(Alert alert) {
+        // Peers sign an alert only after its proofs.
+        announcer.announceForks();
         Digest digest = alert.computeDigest();
         BitSet forkers = alert.collectForkers();
         context.ports().store().putSafetyRecord(KEY_PREFIX + digest, alert.encode());
@@ -252,29 +262,22 @@ public final class AlertSender {
         // Peers sign few alerts per forker. A restart without this record would produce another.
         context.ports().store().requestSync(() -> {
             unsyncedForkers.andNot(forkers);
-            forks.broadcastNewProofs();
             context.outbox().broadcast(alert);
-            long newestRound = graph.getNewestRound(context.getOwnIndex());
-            for (long round = newestRound - RECENT_ROUND_COUNT + 1; round <= newestRound; round++) {
-                broadcastParentList(graph.findFirstUnit(round, context.getOwnIndex()), forkers);
-            }
             collectShares(alert, digest, forkers);
         });
     }
 
     private void collectShares(Alert alert, Digest digest, BitSet forkers) {
         byte[] message = Alert.createSignedMessage(context.cluster().getEpochSigningContext(), digest);
-        long startMillis = context.getNowMillis();
         ShareCombiner.Collector collector = combiner.createCollector(message, signature -> {
             AlertCertificate certificate = new AlertCertificate(alert, signature);
             certificates.storeCertificate(digest, certificate);
-            newCertificates.add(certificate);
+            if (demandingPeers.isEmpty() && !alert.hasVariants()) {
+                newCertificates.add(certificate);
+            }
             closeAlert(digest);
-            long nowMillis = context.getNowMillis();
-            long deadlineMillis = nowMillis + Math.min(nowMillis - startMillis, CERTIFICATION_MILLIS);
-            forkers.stream().forEach(forker -> pushDeadlinesMillis[forker] = deadlineMillis);
         });
-        openAlerts.put(digest, new OpenAlert(alert, forkers, collector, startMillis));
+        openAlerts.put(digest, new OpenAlert(alert, forkers, collector, context.getNowMillis()));
         collector.addShare(
                 context.getOwnIndex(),
                 Bytes.wrap(context.keys().checkpointShareKey().sign(message)));

@@ -22,8 +22,8 @@ import org.nauset.protocol.genesis.Genesis;
  */
 public final class AlertSigner {
     /**
-     * Per sender and forker. A sender that has lost its disk may admit further units of the forker before it receives the
-     * proof again, and then needs another alert. More than half of the honest validators sign each certificate, so a lying
+     * Per sender and forker. An honest sender needs at most two, and another after it has lost its disk.
+     * More than half of the honest validators sign each certificate, so a lying
      * sender obtains fewer than twice this many.
      */
     private static final int MAX_SIGNED_ALERTS = 3;
@@ -105,7 +105,9 @@ public final class AlertSigner {
                 + context.cluster().getParameters().gcDepth();
         return forkers.stream().allMatch(forks::isMuted)
                 && alert.getHighestRound() <= graph.getCeiling()
-                && alert.units().size() <= roundCount * forkers.cardinality();
+                && alert.units().size()
+                        <= (roundCount + (long) VariantQuota.UNITS_PER_PEER * context.getValidatorCount())
+                                * forkers.cardinality();
     }
 
     private void countChoice(Choice choice) {

@@ -1,9 +1,13 @@
 package org.nauset.consensus.fork;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.PendingUnit;
+import org.nauset.consensus.message.PeerVersion;
 
 /**
  * After a fork, every peer's unit lacks a parent list and a variant. A few lists suffice to prove the fork, and the peers
@@ -16,19 +20,42 @@ public final class ForkFetchPolicy {
     /** A unit that is pending for this long is exempt from that rate, which liars' units could use up. */
     private static final long MAX_LIST_DELAY_MILLIS = 100;
 
+    /** A proof reaches a distant, busy peer and its push returns within this time. */
+    private static final long PUSH_TIMEOUT_MILLIS = 500;
+    /** The messages of one write are handled within this time. */
+    private static final long HANDLING_MILLIS = 50;
+
     private final CoreContext context;
     private final ForkRegistry forks;
-    private final AlertSender alerts;
-    private final AlertCertificates certificates;
+    private final VariantQuota quota;
+    /** By forker and peer, until when the push is expected. */
+    private final Map<Integer, long[]> pushDeadlinesMillis = new TreeMap<>();
+
     private long intervalEndMillis = Long.MIN_VALUE;
     private int listCount;
 
-    public ForkFetchPolicy(
-            CoreContext context, ForkRegistry forks, AlertSender alerts, AlertCertificates certificates) {
-        this.certificates = certificates;
+    public ForkFetchPolicy(CoreContext context, ForkRegistry forks, VariantQuota quota) {
         this.context = context;
         this.forks = forks;
-        this.alerts = alerts;
+        this.quota = quota;
+    }
+
+    public void handleMuting(int forker) {
+        long[] deadlinesMillis = new long[context.getValidatorCount()];
+        Arrays.setAll(
+                deadlinesMillis,
+                peer -> context.ports().network().getPeerVersion(peer) == PeerVersion.V1
+                        ? Long.MIN_VALUE
+                        : context.getNowMillis() + PUSH_TIMEOUT_MILLIS);
+        pushDeadlinesMillis.put(forker, deadlinesMillis);
+    }
+
+    /** While quotas are open, a peer's push directly follows its proof. */
+    public void observeProof(int peer, int forker) {
+        long[] deadlinesMillis = pushDeadlinesMillis.get(forker);
+        if (deadlinesMillis != null && quota.isOpen(forker)) {
+            deadlinesMillis[peer] = Math.min(deadlinesMillis[peer], context.getNowMillis() + HANDLING_MILLIS);
+        }
     }
 
     public boolean isForker(int validatorIndex) {
@@ -38,8 +65,12 @@ public final class ForkFetchPolicy {
     /** Returns the part of missing to request from peer now. A peer pushes only what its own units need, and only once. */
     public ParentResolver.MissingParents takeDueParents(
             int peer, PendingUnit unit, ParentResolver.MissingParents missing) {
-        BitSet pushedForkers = unit.getHeader().creator() == peer ? alerts.listPushedForkers() : new BitSet();
-        pushedForkers.andNot(certificates.getPushedForkers(peer));
+        BitSet pushedForkers = new BitSet();
+        if (unit.getHeader().creator() == peer) {
+            long nowMillis = context.getNowMillis();
+            pushDeadlinesMillis.forEach(
+                    (forker, deadlinesMillis) -> pushedForkers.set(forker, nowMillis < deadlinesMillis[peer]));
+        }
         return new ParentResolver.MissingParents(
                 missing.absentSlots().stream()
                         .filter(slot -> !pushedForkers.get(slot.creator()))

@@ -15,6 +15,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.unit.ForkProof;
+import org.nauset.protocol.unit.UnitHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,7 @@ public final class ForkRegistry {
         }
     }
 
-    /** Persists the verified proof of a new forker, and mutes it. The proof is broadcast with the next alert. */
+    /** Persists the verified proof of a new forker, and mutes it. {@link ForkAnnouncer} broadcasts the proof. */
     public void addProof(ForkProof proof) {
         ByteWriter writer = new ByteWriter();
         proof.write(writer);
@@ -78,9 +79,19 @@ public final class ForkRegistry {
         provenMillis = context.getNowMillis();
     }
 
-    void broadcastNewProofs() {
-        unsentProofs.forEach(proof -> context.outbox().broadcast(new ForkProofMessage(proof)));
+    boolean hasUnsentProof() {
+        return !unsentProofs.isEmpty();
+    }
+
+    List<ForkProof> takeUnsentProofs() {
+        List<ForkProof> taken = List.copyOf(unsentProofs);
         unsentProofs.clear();
+        return taken;
+    }
+
+    /** True if a peer may need the unit's parent list. */
+    public boolean linksForker(UnitHeader header) {
+        return header.strongParentCreators().intersects(forkers);
     }
 
     /** Sends the proofs that a peer's status lacks. */

@@ -3,6 +3,7 @@ package org.nauset.consensus.message;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
@@ -10,10 +11,7 @@ import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.unit.UnitReference;
 
-/**
- * Units that sender admitted before it knew that their creators had forked: at least one, at most one per round and
- * creator, in ascending order.
- */
+/** Units of forkers that sender has admitted without a certificate: at least one, in ascending order. */
 public record Alert(int sender, List<UnitReference> units) implements PeerMessage {
     /** Holds the units of one forker: twice the largest gc_depth plus the rounds that may be undecided. */
     public static final int MAX_UNIT_COUNT = 2500;
@@ -33,6 +31,14 @@ public record Alert(int sender, List<UnitReference> units) implements PeerMessag
         return forkers;
     }
 
+    /** True if two units have one round and creator. */
+    public boolean hasVariants() {
+        return IntStream.range(1, units.size())
+                .anyMatch(index -> units.get(index).round()
+                                == units.get(index - 1).round()
+                        && units.get(index).creator() == units.get(index - 1).creator());
+    }
+
     public long getHighestRound() {
         return units.getLast().round();
     }
@@ -47,7 +53,7 @@ public record Alert(int sender, List<UnitReference> units) implements PeerMessag
 
     @Override
     public Type getType() {
-        return Type.ALERT;
+        return hasVariants() ? Type.VARIANT_ALERT : Type.ALERT;
     }
 
     @Override

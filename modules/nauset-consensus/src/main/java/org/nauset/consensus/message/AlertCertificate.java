@@ -16,7 +16,7 @@ public record AlertCertificate(Alert alert, Bytes signature) implements PeerMess
 
     @Override
     public Type getType() {
-        return Type.ALERT_CERTIFICATE;
+        return alert.hasVariants() ? Type.VARIANT_ALERT_CERTIFICATE : Type.ALERT_CERTIFICATE;
     }
 
     @Override

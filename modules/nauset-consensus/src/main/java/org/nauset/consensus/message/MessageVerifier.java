@@ -81,13 +81,12 @@ public final class MessageVerifier {
     private void checkAlert(Alert alert) {
         checkIndex(alert.sender());
         MalformedException.checkRange("alertUnitCount", alert.units().size(), 1, Alert.MAX_UNIT_COUNT);
-        long previousRound = 0;
-        int previousCreator = Integer.MAX_VALUE;
+        UnitReference previous = null;
         for (UnitReference unit : alert.units()) {
             checkIndex(unit.creator());
-            long minRound = unit.creator() > previousCreator ? previousRound : previousRound + 1;
-            previousRound = MalformedException.checkRange("alertRound", unit.round(), minRound, Long.MAX_VALUE);
-            previousCreator = unit.creator();
+            long minRound = previous == null ? 1 : previous.round() + (unit.compareTo(previous) > 0 ? 0 : 1);
+            MalformedException.checkRange("alertRound", unit.round(), minRound, Long.MAX_VALUE);
+            previous = unit;
         }
     }
 

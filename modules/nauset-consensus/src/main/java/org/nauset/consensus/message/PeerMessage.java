@@ -62,7 +62,10 @@ public sealed interface PeerMessage
         STORED_HEIGHTS(StoredHeights::read, false, PeerVersion.V2),
         EPOCH_PROOF_REQUEST(EpochProofRequest::read, false, PeerVersion.V2),
         EPOCH_PROOF_REPLY(EpochProofReply::read, false, PeerVersion.V2),
-        RESHARING(ResharingMessage::read, true, PeerVersion.V2);
+        RESHARING(ResharingMessage::read, true, PeerVersion.V2),
+        /** The bodies of ALERT and ALERT_CERTIFICATE, for an alert with two variants of a unit, which 0.1.0 rejects. */
+        VARIANT_ALERT(Alert::read, false, PeerVersion.V2),
+        VARIANT_ALERT_CERTIFICATE(AlertCertificate::read, false, PeerVersion.V2);
 
         private static final Type[] BY_CODE = values();
 
@@ -121,7 +124,11 @@ public sealed interface PeerMessage
         return ByteReader.decode(frame, reader -> {
             long code = MalformedException.checkRange(
                     "messageType", reader.readUnsignedByte(), 0, Type.BY_CODE.length - 1L);
-            return Type.BY_CODE[(int) code].bodyReader.apply(reader);
+            PeerMessage message = Type.BY_CODE[(int) code].bodyReader.apply(reader);
+            if (message.getType() != Type.BY_CODE[(int) code]) {
+                throw new MalformedException("messageType=" + code + " has a body of type=" + message.getType());
+            }
+            return message;
         });
     }
 }

@@ -3,6 +3,7 @@ package org.nauset.consensus.message;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
@@ -39,6 +40,12 @@ public final class SampleMessages {
                 LongStream.rangeClosed(1, 1 + random.nextInt(3))
                         .mapToObj(round -> new UnitReference(random.nextInt(4), round, samples.createDigest()))
                         .toList());
+        Alert variantAlert = new Alert(
+                alert.sender(),
+                Stream.generate(() -> new UnitReference(1, 5, samples.createDigest()))
+                        .limit(2)
+                        .sorted()
+                        .toList());
         return switch (type) {
             case UNIT -> new UnitMessage(List.of(), samples.createUnit());
             case FETCH_REQUEST ->
@@ -66,6 +73,8 @@ public final class SampleMessages {
                         random.nextBoolean() ? samples.createSignedHeader() : null);
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());
             case ALERT -> alert;
+            case VARIANT_ALERT -> variantAlert;
+            case VARIANT_ALERT_CERTIFICATE -> new AlertCertificate(variantAlert, share);
             case EPOCH_PROOF_REQUEST -> new EpochProofRequest(1 + random.nextInt(1000));
             case EPOCH_PROOF_REPLY ->
                 new EpochProofReply(new EpochProof(

@@ -19,6 +19,7 @@ import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
@@ -37,7 +38,7 @@ import org.nauset.validator.submission.SubmissionQueue;
 class AlertDurabilityTest {
     @Test
     void syncThatReleasesAnAlertCoversTheForkProof() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
+        ScriptedCluster cluster = createMixedCluster(script -> script.byzantineIndexes = List.of(3));
         List<String> calls = new ArrayList<>();
         try (TestStore fixture = openStore(cluster)) {
             ConsensusCore core = startCore(cluster, cluster.getProcess(0), fixture, calls::add);
@@ -51,7 +52,7 @@ class AlertDurabilityTest {
 
     @Test
     void stepReturnsTheDeadlineOfAPostponedAlert() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> {
+        ScriptedCluster cluster = createMixedCluster(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
         });
@@ -80,7 +81,7 @@ class AlertDurabilityTest {
 
     @Test
     void oneAlertCoversTheForkersOfAnIntervalAndSurvivesARestartBeforeIt() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> {
+        ScriptedCluster cluster = createMixedCluster(script -> {
             script.validatorCount = 13;
             script.byzantineIndexes = List.of(7, 8, 9, 10);
         });
@@ -132,7 +133,7 @@ class AlertDurabilityTest {
 
     @Test
     void uncertifiedAlertIsRepeatedUnchangedAfterARestartUntilItsUnitsAreBelowTheFloor() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> {
+        ScriptedCluster cluster = createMixedCluster(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
             script.gcDepth = 10;
@@ -170,7 +171,7 @@ class AlertDurabilityTest {
 
     @Test
     void unitWithAForgedCertificateIsNotAdmitted() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> {
+        ScriptedCluster cluster = createMixedCluster(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
         });
@@ -194,7 +195,7 @@ class AlertDurabilityTest {
 
     @Test
     void secondAlertOfAWipedValidatorIsCertified() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> {
+        ScriptedCluster cluster = createMixedCluster(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(6);
         });
@@ -240,7 +241,7 @@ class AlertDurabilityTest {
 
     @Test
     void validatorSignsThreeAlertsPerSenderAndForkerAcrossRestarts() {
-        ScriptedCluster cluster = new ScriptedCluster(script -> {
+        ScriptedCluster cluster = createMixedCluster(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
         });
@@ -268,6 +269,13 @@ class AlertDurabilityTest {
         }
 
         assertThat(shares).hasSize(3);
+    }
+
+    /** With a peer of release 0.1.0, each muting causes an alert at once. */
+    private static ScriptedCluster createMixedCluster(Consumer<ClusterScript> customizer) {
+        ScriptedCluster cluster = new ScriptedCluster(customizer);
+        cluster.simulation.getNetwork().setPeerVersion(1, PeerVersion.V1);
+        return cluster;
     }
 
     private static TestStore openStore(ScriptedCluster cluster) {

@@ -41,9 +41,15 @@ final class ByzantinePeer implements NetworkEndpoint {
         this.responder = responder;
     }
 
-    /** Makes a unit that did not arrive on this peer's connections available as a parent. */
+    /** Makes a unit that did not arrive on this peer's connections available as a parent, in place of any other variant. */
     void recordUnit(UnitMessage message) {
-        receivedUnits.add(message.unit().getReference());
+        UnitReference reference = message.unit().getReference();
+        receivedUnits
+                .subSet(
+                        new UnitReference(reference.creator(), reference.round(), Digest.ZERO),
+                        new UnitReference(reference.creator() + 1, reference.round(), Digest.ZERO))
+                .clear();
+        receivedUnits.add(reference);
     }
 
     /** Links every received unit of the round before. No two calls give the same digest. */

@@ -1,0 +1,94 @@
+package org.nauset.consensus.fork;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.PendingUnit;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * Permits a few units of a muted creator without a certificate, so that a fork normally needs no alert. The quota is open
+ * from the muting until it is closed or the process ends. See docs/protocol.md#forks.
+ */
+public final class VariantQuota {
+    /** Per peer and forker. An honest peer pushes at most three units, and most of those are known. */
+    static final int UNITS_PER_PEER = 4;
+    /** Every honest validator has the proof within this many rounds. */
+    private static final int ROUND_COUNT = 8;
+
+    private record Quota(
+            long openedMillis, long highestRound, Multiset<Integer> chargedPeers, Set<UnitReference> units) {}
+
+    private final CoreContext context;
+    private final ForkRegistry forks;
+    private final Map<Integer, Quota> quotasByForker = new HashMap<>();
+
+    public VariantQuota(CoreContext context, ForkRegistry forks) {
+        this.context = context;
+        this.forks = forks;
+    }
+
+    /**
+     * Call once, when forker is muted. Its pending units, at most one per round, stay permitted. Nothing opens while a peer
+     * may run 0.1.0, which admits no unit without a certificate and signs no alert with two variants of a unit.
+     */
+    public void openQuota(int forker, long clusterRound, List<PendingUnit> pendingUnits) {
+        boolean hasOldPeer = context.cluster().getCommittee().protocolVersion() == Committee.FIRST_PROTOCOL_VERSION
+                && IntStream.range(0, context.getValidatorCount())
+                        .anyMatch(peer -> peer != context.getOwnIndex()
+                                && !forks.isMuted(peer)
+                                && !context.ports()
+                                        .network()
+                                        .getPeerVersion(peer)
+                                        .supportsType(PeerMessage.Type.VARIANT_ALERT));
+        if (hasOldPeer) {
+            return;
+        }
+        Quota quota =
+                new Quota(context.getNowMillis(), clusterRound + ROUND_COUNT, HashMultiset.create(), new HashSet<>());
+        pendingUnits.stream()
+                .map(PendingUnit::getReference)
+                .filter(unit -> unit.creator() == forker && unit.round() <= quota.highestRound())
+                .forEach(quota.units()::add);
+        quotasByForker.put(forker, quota);
+    }
+
+    /** Permits the unit if peer, which has sent it, has quota left. */
+    public void chargeUnit(int peer, UnitReference unit) {
+        Quota quota = quotasByForker.get(unit.creator());
+        if (quota != null
+                && !forks.isMuted(peer)
+                && unit.round() <= quota.highestRound()
+                && quota.chargedPeers().count(peer) < UNITS_PER_PEER
+                && quota.units().add(unit)) {
+            quota.chargedPeers().add(peer);
+        }
+    }
+
+    public boolean isPermitted(UnitReference unit) {
+        Quota quota = quotasByForker.get(unit.creator());
+        return quota != null && quota.units().contains(unit);
+    }
+
+    boolean isOpen(int forker) {
+        return quotasByForker.containsKey(forker);
+    }
+
+    boolean isOpenedAfter(int forker, long millis) {
+        Quota quota = quotasByForker.get(forker);
+        return quota != null && quota.openedMillis() > millis;
+    }
+
+    /** Also withdraws the permissions of pending units. */
+    void closeQuota(int forker) {
+        quotasByForker.remove(forker);
+    }
+}

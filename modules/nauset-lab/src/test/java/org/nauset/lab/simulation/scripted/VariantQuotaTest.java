@@ -1,0 +1,160 @@
+package org.nauset.lab.simulation.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.Bytes;
+
+/** 13 validators, of which exactly a quorum is honest. Validator 9 forks, and the three after it collude. */
+class VariantQuotaTest {
+    private static final int HONEST_COUNT = 9;
+    private static final int FORKER = 9;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(script -> {
+        script.validatorCount = 13;
+        script.byzantineIndexes = List.of(9, 10, 11, 12);
+    });
+    private final ByzantinePeer forker = cluster.getByzantinePeer(FORKER);
+    private final Set<Alert> alerts = new LinkedHashSet<>();
+    private final long round = cluster.pauseRounds();
+
+    VariantQuotaTest() {
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof Alert alert) {
+                alerts.add(alert);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V2, 0", "V1, 9"})
+    void oneVariantPerValidatorNeedsAlertsOnlyBesideAnOldPeer(PeerVersion version, int expectedAlertCount) {
+        cluster.simulation.getNetwork().setPeerVersion(1, version);
+        List<UnitMessage> variants = signVariants(HONEST_COUNT);
+        IntStream.range(0, HONEST_COUNT).forEach(index -> forker.network.send(index, variants.get(index)));
+        cluster.runFor(100);
+        cluster.resumeRounds();
+
+        assertOrdered(variants);
+        assertThat(alerts).hasSize(expectedAlertCount).noneMatch(Alert::hasVariants);
+    }
+
+    @Test
+    void eachPeerSuppliesFourUnitsAndARestartGivesNoMore() {
+        proveFork();
+
+        assertThat(countAdmittedVariants(10)).isEqualTo(4);
+        assertThat(countAdmittedVariants(10)).isZero();
+        assertThat(countAdmittedVariants(11)).isEqualTo(4);
+
+        // An own unit syncs the proof.
+        cluster.limitRounds(0, round + 1);
+        cluster.runFor(100);
+        cluster.stopValidator(0);
+        cluster.startValidator(0);
+        cluster.runFor(1000);
+
+        assertThat(countAdmittedVariants(12)).isZero();
+        assertThat(alerts)
+                .filteredOn(alert -> alert.sender() == 0)
+                .singleElement()
+                .matches(Alert::hasVariants);
+    }
+
+    @Test
+    void secondDemandedAlertClosesTheQuota() {
+        proveFork();
+        cluster.runFor(1000);
+
+        for (int liarIndex : List.of(10, 11)) {
+            ByzantinePeer liar = cluster.getByzantinePeer(liarIndex);
+            UnitMessage child = sendLinkedVariant(liar, forker.signUnit(round, Bytes.EMPTY));
+            BitSet missingCreators = new BitSet();
+            missingCreators.set(FORKER);
+            for (int count = 0; count < 5; count++) {
+                liar.network.send(
+                        0,
+                        new FetchRequest(
+                                child.unit().getReference(),
+                                missingCreators,
+                                Collections.nCopies(13, new FetchRequest.Holding(round, 0))));
+                cluster.runFor(100);
+            }
+        }
+
+        assertThat(alerts).hasSize(2);
+        assertThat(countAdmittedVariants(12)).isZero();
+    }
+
+    @Test
+    void variantsBeyondTheQuotaOfAnHonestRelayAreCertifiedOnDemand() {
+        proveFork();
+        // These use up the quota of validator 0 at its peers, as earlier relayed variants would.
+        PeerNetwork relayNetwork = cluster.simulation.getNetwork().createPort(0);
+        sendVariants(relayNetwork, 1, 4);
+        List<UnitMessage> variants = signVariants(3);
+        IntStream.range(0, 3)
+                .forEach(index -> sendLinkedVariant(cluster.getByzantinePeer(10 + index), variants.get(index)));
+        cluster.resumeRounds();
+
+        assertOrdered(variants);
+        assertThat(alerts).anyMatch(alert -> alert.sender() == 0 && alert.hasVariants());
+    }
+
+    private List<UnitMessage> signVariants(int count) {
+        return Stream.generate(() -> forker.signUnit(round, Bytes.EMPTY))
+                .limit(count)
+                .toList();
+    }
+
+    private void proveFork() {
+        sendVariants(forker.network, 0, 2);
+    }
+
+    private void sendVariants(PeerNetwork network, int firstRecipient, int count) {
+        for (UnitMessage variant : signVariants(count)) {
+            IntStream.range(firstRecipient, HONEST_COUNT).forEach(index -> network.send(index, variant));
+        }
+        cluster.runFor(100);
+    }
+
+    /** Sends validator 0 the variant and a unit of liar that links it, which is returned. */
+    private UnitMessage sendLinkedVariant(ByzantinePeer liar, UnitMessage variant) {
+        liar.recordUnit(variant);
+        UnitMessage child = liar.signUnit(round + 1, Bytes.EMPTY);
+        assertThat(child.strongParentDigests())
+                .contains(variant.unit().getReference().digest());
+        liar.network.send(0, variant);
+        liar.network.send(0, child);
+        cluster.runFor(100);
+        return child;
+    }
+
+    private int countAdmittedVariants(int relayIndex) {
+        int retainedCount = cluster.getStatus(0).retainedUnitCount();
+        signVariants(100)
+                .forEach(variant -> cluster.getByzantinePeer(relayIndex).network.send(0, variant));
+        cluster.runFor(100);
+        return cluster.getStatus(0).retainedUnitCount() - retainedCount;
+    }
+
+    private void assertOrdered(List<UnitMessage> variants) {
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
+        assertThat(variants).allMatch(variant -> ScriptedCluster.findOrderingHeight(blocks, variant) > 0);
+    }
+}

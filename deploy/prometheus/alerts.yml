@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not scrub its {{ $labels.directory }} directory"
 
+      - alert: NausetReconfigurationStalled
+        expr: nauset_reconfiguring == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an approved reconfiguration that does not complete"
+
       - alert: NausetNotActive
         expr: nauset_phase{phase="active"} == 0
         for: 5m

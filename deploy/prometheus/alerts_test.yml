@@ -293,3 +293,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: faulty, job: nauset, directory: data}
             exp_annotations: {summary: "faulty does not scrub its data directory"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_reconfiguring{job="nauset", instance="faulty"}', values: '1x15'}
+      - {series: 'nauset_reconfiguring{job="nauset", instance="healthy"}', values: '1 0x14'}
+    alert_rule_test:
+      - alertname: NausetReconfigurationStalled
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty has an approved reconfiguration that does not complete"}

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
@@ -73,10 +74,11 @@ final class BatchExecutor {
             }
             if (unit.getEnvelopeCount() > 0) {
                 draft.executedUnits.add(unit);
+                draft.checkedUnitsByPayload.putIfAbsent(new BlockDraft.PayloadKey(unit), unit);
                 ledger.addPendingEnrolments(graph.loadEnvelopes(unit), draft.height);
             }
         }
-        draft.executedUnits.forEach(verification::requireVerdicts);
+        draft.checkedUnitsByPayload.values().forEach(verification::requireVerdicts);
     }
 
     int getDraftCount() {
@@ -119,7 +121,9 @@ final class BatchExecutor {
 
     private boolean executeUnit(AdmittedUnit unit, BlockDraft draft) {
         if (cursor == null) {
-            cursor = new UnitCursor(verification.getVerdicts(unit), graph.loadEnvelopes(unit));
+            AdmittedUnit checkedUnit =
+                    Objects.requireNonNull(draft.checkedUnitsByPayload.get(new BlockDraft.PayloadKey(unit)));
+            cursor = new UnitCursor(verification.getVerdicts(checkedUnit), graph.loadEnvelopes(unit));
         }
         UnitCursor current = cursor;
         Ledger.EntrySink sink = (payloadIndex, entry) -> {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,12 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** A decided batch on its way to a header: executed on the consensus thread, then hashed on a worker. */
 final class BlockDraft {
+    record PayloadKey(int creator, Digest payloadDigest) {
+        PayloadKey(AdmittedUnit unit) {
+            this(unit.getHeader().creator(), unit.getHeader().payloadDigest());
+        }
+    }
+
     /** The parts of the header that cost time to compute. */
     record Digests(MerkleTree tree, long payloadBytes, Digest batchDigest, Digest snapshotDigest) {}
 
@@ -36,6 +43,8 @@ final class BlockDraft {
 
     /** The units of the batch that have envelopes and are within the {@link BatchLimit}. */
     final List<AdmittedUnit> executedUnits = new ArrayList<>();
+    /** The first executed unit with each payload. Variants of a fork that repeat the payload use its verdicts. */
+    final Map<PayloadKey, AdmittedUnit> checkedUnitsByPayload = new LinkedHashMap<>();
 
     /** The control records that have yet to be executed. */
     final Deque<RecordExecutor.Candidate> recordCandidates = new ArrayDeque<>();

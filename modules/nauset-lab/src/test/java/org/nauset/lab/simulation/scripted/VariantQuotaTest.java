@@ -19,6 +19,7 @@ import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.unit.UnitPayload;
 
 /** 13 validators, of which exactly a quorum is honest. Validator 9 forks, and the three after it collude. */
 class VariantQuotaTest {
@@ -52,6 +53,23 @@ class VariantQuotaTest {
 
         assertOrdered(variants);
         assertThat(alerts).hasSize(expectedAlertCount).noneMatch(Alert::hasVariants);
+    }
+
+    @Test
+    void variantsWithOnePayloadCostOneSignatureCheck() {
+        Bytes payload = UnitPayload.encode(List.of(cluster.signInstructions(0, "a")));
+        List<UnitMessage> variants = Stream.generate(() -> forker.signUnit(round, payload))
+                .limit(HONEST_COUNT)
+                .toList();
+        IntStream.range(0, HONEST_COUNT).forEach(index -> forker.network.send(index, variants.get(index)));
+        cluster.runFor(100);
+        long initialCount = cluster.getStatus(0).verifiedSignatureCount();
+        cluster.resumeRounds();
+
+        assertOrdered(variants);
+        assertThat(cluster.getStatus(0).verifiedSignatureCount() - initialCount)
+                .as("one for the block of the head that links a variant, and one for the next block")
+                .isLessThanOrEqualTo(2);
     }
 
     @Test

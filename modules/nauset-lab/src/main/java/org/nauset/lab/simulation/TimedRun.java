@@ -62,7 +62,10 @@ final class TimedRun {
     @ArgGroup(exclusive = false, heading = "A change of committee in timed mode:%n")
     private TimedChange change = new TimedChange();
 
-    @Option(names = "--payload-bytes", description = "The size of each of the 500 instructions per second.")
+    @Option(names = "--rate", description = "Instructions per second, a multiple of 500 (default: ${DEFAULT-VALUE}).")
+    private int ratePerSecond = 500;
+
+    @Option(names = "--payload-bytes", description = "The size of each instruction.")
     private int payloadBytes;
 
     @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
@@ -120,6 +123,7 @@ final class TimedRun {
                         StoreSettings.createDefaults(keys.getGenesis(), index),
                         createTiming(meter, index, validatorCount + change.getAddedCount()),
                         ParentOverride.NONE));
+        MalformedException.checkRange("--rate", ratePerSecond, 500, 1_000_000);
         MalformedException.checkRange(
                 "--payload-bytes",
                 payloadBytes,
@@ -143,6 +147,7 @@ final class TimedRun {
         long startMicros = warmupSeconds * EventScheduler.MICROS_PER_SECOND;
         long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
         long submittedCount = 0;
+        long arrivalCount = ratePerSecond * ARRIVAL_INTERVAL_MICROS / EventScheduler.MICROS_PER_SECOND;
         long warmupCoinCount = 0;
         long firstEpochEndMicros = 0;
         ClusterTotals settledTotals = null;
@@ -170,19 +175,22 @@ final class TimedRun {
             if (validator.isPaused()) {
                 continue;
             }
-            submittedCount += isMeasured ? 1 : 0;
+            submittedCount += isMeasured ? arrivalCount : 0;
             int index = validator.getIndex();
-            validator.submitEnvelopes(
-                    List.of(signInstruction(cluster, keys, index, nextSequences[index]++)), latencyMicros -> {
-                        if (isMeasured) {
-                            latencies.recordValue(latencyMicros);
-                            memberLatencies.get(index).recordValue(latencyMicros);
-                            if (sinceFaultMicros >= 0) {
-                                (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
-                                        .recordValue(latencyMicros);
-                            }
-                        }
-                    });
+            List<Envelope> envelopes = Stream.generate(
+                            () -> signInstruction(cluster, keys, index, nextSequences[index]++))
+                    .limit(arrivalCount)
+                    .toList();
+            validator.submitEnvelopes(envelopes, latencyMicros -> {
+                if (isMeasured) {
+                    latencies.recordValue(latencyMicros);
+                    memberLatencies.get(index).recordValue(latencyMicros);
+                    if (sinceFaultMicros >= 0) {
+                        (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
+                                .recordValue(latencyMicros);
+                    }
+                }
+            });
         }
         long verifiedSignatureCount = ClusterTotals.sumCounters(submitters, CoreStatus::verifiedSignatureCount);
         long measuredCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;

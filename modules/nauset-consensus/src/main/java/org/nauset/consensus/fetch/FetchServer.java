@@ -46,6 +46,8 @@ public final class FetchServer {
     private static final int CURRENT_PEER_ROUNDS = 4;
     /** A peer that lacks a certified unit this far below its own newest one gets the block instead. */
     private static final int SERVED_ROUNDS_BELOW_PEER = 32;
+    /** A unit's parents count as held by its creator for this long. Later, the creator may have lost its disk. */
+    private static final long HELD_PARENTS_MILLIS = 1000;
     /** What visiting one unit and sending its header and parent list cost. */
     private static final long UNIT_COST_BYTES = 1024;
 
@@ -127,8 +129,7 @@ public final class FetchServer {
             ports.network().send(peer, new FetchReply(request.anchor(), List.of()));
             return 0;
         }
-        Collection<AdmittedUnit> ancestors =
-                collectAncestors(anchor, request, graph.getNewestRound(peer) - SERVED_ROUNDS_BELOW_PEER);
+        Collection<AdmittedUnit> ancestors = collectAncestors(peer, anchor, request);
         Reply reply = new Reply(peer, budgetBytes, reference -> isRequestedParent(anchor, request, reference));
         for (AdmittedUnit unit : ancestors) {
             UnitReference reference = unit.getReference();
@@ -149,13 +150,18 @@ public final class FetchServer {
     }
 
     /** The requested parents and their ancestors above the requester's newest rounds, in ascending order of round. */
-    private Collection<AdmittedUnit> collectAncestors(
-            AdmittedUnit anchor, FetchRequest request, long lowestCertifiedRound) {
+    private Collection<AdmittedUnit> collectAncestors(int peer, AdmittedUnit anchor, FetchRequest request) {
+        long lowestCertifiedRound = graph.getNewestRound(peer) - SERVED_ROUNDS_BELOW_PEER;
+        Set<UnitReference> heldUnits = collectHeldUnits(peer);
+        long[] heldRounds = request.holdings().stream()
+                .mapToLong(FetchRequest.Holding::newestRound)
+                .toArray();
+        heldUnits.forEach(unit -> heldRounds[unit.creator()] = Math.max(heldRounds[unit.creator()], unit.round()));
         NavigableMap<UnitReference, AdmittedUnit> ancestors = new TreeMap<>();
         // By round, the creators whose slot needs no further visit. Each is a parent of about n units.
         Map<Long, BitSet> visitedCreators = new HashMap<>();
         Deque<UnitReference> stack = new ArrayDeque<>(anchor.getHeader().listParents(anchor.getStrongParentDigests()));
-        stack.removeIf(parent -> !request.missingCreators().get(parent.creator()));
+        stack.removeIf(parent -> !request.missingCreators().get(parent.creator()) || heldUnits.contains(parent));
         while (!stack.isEmpty()) {
             AdmittedUnit unit = graph.findUnit(stack.pop());
             if (unit == null
@@ -175,13 +181,23 @@ public final class FetchServer {
                     visited.set(
                             creator,
                             graph.countUnits(parent.round(), creator) == (graph.findUnit(parent) == null ? 0 : 1));
-                    if (parent.round() > request.holdings().get(creator).newestRound()) {
+                    if (parent.round() > heldRounds[creator]) {
                         stack.push(parent);
                     }
                 }
             }
         }
         return ancestors.values();
+    }
+
+    /** The parents of a unit that peer has just created. It holds them, whatever its request claims. */
+    private Set<UnitReference> collectHeldUnits(int peer) {
+        AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(peer), peer);
+        return newest == null
+                        || ports.clock().getMonotonicMillis()
+                                > newest.getArrival().receivedMillis() + HELD_PARENTS_MILLIS
+                ? Set.of()
+                : Set.copyOf(newest.getHeader().listParents(newest.getStrongParentDigests()));
     }
 
     /** The requester may hold another variant in the slot of a parent that it names. */

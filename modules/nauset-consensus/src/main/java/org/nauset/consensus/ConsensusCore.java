@@ -303,7 +303,9 @@ public final class ConsensusCore implements EpochCore {
             deadlineMillis = Math.min(
                     deadlineMillis,
                     creator.createUnitIfDue(
-                            chain.getDecidedHeight() - chain.getCertifiedHeight(), recovery::requestPermission));
+                            chain.getDecidedHeight() - chain.getCertifiedHeight(),
+                            verification.getUncheckedCount(),
+                            recovery::requestPermission));
         }
         if (synchronizer.shouldFetchUnits() && !ports.store().isFull()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());

@@ -36,6 +36,8 @@ public final class UnitCreator {
 
     private static final long INTERVAL_PER_HEIGHT_MILLIS = 50;
     private static final long MAX_LAG_INTERVAL_MILLIS = 300;
+    /** About what a busy host checks, so that less than one round of signatures is left when the next round begins. */
+    private static final int UNCHECKED_COUNT_PER_MILLISECOND = 10;
 
     /** Half of the time after which health checks, also those of peers, miss a checkpoint or a unit. */
     private static final long MAX_IDLE_INTERVAL_MILLIS = 2500;
@@ -89,7 +91,7 @@ public final class UnitCreator {
     }
 
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
-    public long createUnitIfDue(long uncertifiedCount, BooleanSupplier signingPermission) {
+    public long createUnitIfDue(long uncertifiedCount, int uncheckedCount, BooleanSupplier signingPermission) {
         long quorumRound = graph.getQuorumRound();
         boolean isBehindCheckpoint =
                 graph.getCertifiedHeight() > graph.getStartRound() && quorumRound <= graph.getCertifiedHeight();
@@ -100,7 +102,9 @@ public final class UnitCreator {
         long dueMillis = createdMillis
                 + (isIdle()
                         ? Math.min(settings.idleRoundIntervalMillis(), MAX_IDLE_INTERVAL_MILLIS)
-                        : Math.max(load.getRoundIntervalMillis(), computeLagIntervalMillis(uncertifiedCount)));
+                        : Math.max(
+                                load.getRoundIntervalMillis(),
+                                computeLagIntervalMillis(uncertifiedCount, uncheckedCount)));
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
         }
@@ -132,10 +136,17 @@ public final class UnitCreator {
         }
     }
 
-    /** While liars withhold their shares, checkpoints need the slowest honest validator, so rounds must not outrun it. */
-    private static long computeLagIntervalMillis(long uncertifiedCount) {
-        return Math.clamp(
-                (uncertifiedCount - MAX_UNPACED_HEIGHT_COUNT) * INTERVAL_PER_HEIGHT_MILLIS, 0, MAX_LAG_INTERVAL_MILLIS);
+    /**
+     * Every round admits more of a flood, so rounds must not outrun the own signature checks. While liars withhold their
+     * shares, they must not outrun the slowest honest validator either.
+     */
+    private static long computeLagIntervalMillis(long uncertifiedCount, int uncheckedCount) {
+        return Math.max(
+                uncheckedCount / UNCHECKED_COUNT_PER_MILLISECOND,
+                Math.clamp(
+                        (uncertifiedCount - MAX_UNPACED_HEIGHT_COUNT) * INTERVAL_PER_HEIGHT_MILLIS,
+                        0,
+                        MAX_LAG_INTERVAL_MILLIS));
     }
 
     /** An idle validator still follows a peer into a new round, so that a quorum is ready when work arrives. */

@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.consensus.context.PeerOutbox;
@@ -50,11 +52,14 @@ public final class EnvelopeVerification {
     private final AttestationTable attestations;
     private final VerifierAssignment assignment;
     private final SlotTable<UnitVerdicts> verdictsByUnit;
-    private final Deque<UnitVerdicts> assignedQueue = new ArrayDeque<>();
-    private final Deque<UnitVerdicts> orderedQueue = new ArrayDeque<>();
+    private final Queue<UnitVerdicts> assignedQueue = new ArrayDeque<>();
+    /** Each validator starts with other units of a round, so that their attestations cancel the rest. */
+    private final Queue<UnitVerdicts> orderedQueue;
+
     private final List<UnitReference> unsentAttestations = new ArrayList<>();
     private final BitSet forgers = new BitSet();
     private int assignedEnvelopeCount;
+    private int uncheckedCount;
     private int openTaskCount;
     private long verifiedSignatureCount;
 
@@ -72,6 +77,9 @@ public final class EnvelopeVerification {
         this.ports = ports;
         attestations = new AttestationTable(committee);
         assignment = new VerifierAssignment(committee, settings.validatorIndex());
+        orderedQueue = new PriorityQueue<>(Comparator.comparing(
+                verdicts -> verdicts.unit.getReference(),
+                Comparator.comparingLong(UnitReference::round).thenComparingInt(assignment::getOwnRank)));
         verdictsByUnit = new SlotTable<>(committee.getValidatorCount());
     }
 
@@ -134,15 +142,15 @@ public final class EnvelopeVerification {
     /** Assigned units go first: every other validator may be waiting for their attestations. */
     public void startTasks() {
         while (openTaskCount < MAX_OPEN_TASK_COUNT && !(assignedQueue.isEmpty() && orderedQueue.isEmpty())) {
-            Deque<UnitVerdicts> queue = assignedQueue.isEmpty() ? orderedQueue : assignedQueue;
-            UnitVerdicts verdicts = queue.getFirst();
+            Queue<UnitVerdicts> queue = assignedQueue.isEmpty() ? orderedQueue : assignedQueue;
+            UnitVerdicts verdicts = queue.element();
             boolean isNeeded =
                     !verdicts.isAllValid() && verdicts.unit.getReference().round() >= graph.getFloor();
             if (isNeeded) {
                 startTask(verdicts);
             }
             if (!isNeeded || verdicts.nextEnvelopeIndex == verdicts.unit.getEnvelopeCount()) {
-                queue.removeFirst();
+                queue.remove();
                 verdicts.isQueued = false;
                 finishPassIfIdle(verdicts);
             }
@@ -157,6 +165,11 @@ public final class EnvelopeVerification {
             ports.network().broadcast(new Attestation(List.copyOf(units)));
             units.clear();
         }
+    }
+
+    /** The envelopes of assigned and of ordered units whose pass has not ended. */
+    public int getUncheckedCount() {
+        return uncheckedCount;
     }
 
     public boolean isBacklogged() {
@@ -205,7 +218,8 @@ public final class EnvelopeVerification {
         }
     }
 
-    private static void enqueueUnit(UnitVerdicts verdicts, Deque<UnitVerdicts> queue) {
+    private void enqueueUnit(UnitVerdicts verdicts, Queue<UnitVerdicts> queue) {
+        uncheckedCount += verdicts.unit.getEnvelopeCount();
         verdicts.isQueued = true;
         verdicts.nextEnvelopeIndex = 0;
         queue.add(verdicts);
@@ -258,6 +272,7 @@ public final class EnvelopeVerification {
         if (verdicts.isBusy()) {
             return;
         }
+        uncheckedCount -= verdicts.unit.getEnvelopeCount();
         if (verdicts.isAssigned) {
             verdicts.isAssigned = false;
             assignedEnvelopeCount -= verdicts.unit.getEnvelopeCount();

@@ -14,10 +14,10 @@ final class VerifierAssignment {
     private static final int SPARE_VERIFIER_COUNT = 2;
     /** A validator that has attested nothing for this much longer than f + 1 others is assumed to verify nothing. */
     private static final long ATTESTER_TIMEOUT_MILLIS = 300;
-    /** Miss scores decay over this many heights. */
-    private static final double MISS_DECAY_HEIGHTS = 256;
+    /** Miss scores decay over this many heights. Validators that stop attesting exceed the limit after one or two. */
+    private static final double MISS_DECAY_HEIGHTS = 32;
     /** Times n, the miss score that is always tolerated: about 2% of a validator's assignments. */
-    private static final int TOLERATED_MISSES_PER_VALIDATOR = 2;
+    private static final double TOLERATED_MISSES_PER_VALIDATOR = 0.25;
 
     private final int ownIndex;
     private final int validatorCount;
@@ -74,11 +74,16 @@ final class VerifierAssignment {
                 2 * sortedScores[validatorCount - 1 - faultBound] + TOLERATED_MISSES_PER_VALIDATOR * validatorCount;
     }
 
+    /** How many validators precede this one on the ring of unit. */
+    int getOwnRank(UnitReference unit) {
+        return Math.floorMod(ownIndex - computeFirstIndex(unit), validatorCount);
+    }
+
     /** This validator always counts itself as reliable. */
     BitSet selectVerifiers(UnitReference unit) {
         BitSet verifiers = new BitSet(validatorCount);
         int remainingCount = faultBound + Math.min(SPARE_VERIFIER_COUNT, faultBound / 8);
-        int firstIndex = Math.floorMod(unit.digest().word0(), validatorCount);
+        int firstIndex = computeFirstIndex(unit);
         for (int offset = 0; offset < validatorCount && remainingCount > 0; offset++) {
             int index = (firstIndex + offset) % validatorCount;
             boolean isReliable = index == ownIndex
@@ -89,5 +94,9 @@ final class VerifierAssignment {
             }
         }
         return verifiers;
+    }
+
+    private int computeFirstIndex(UnitReference unit) {
+        return Math.floorMod(unit.digest().word0(), validatorCount);
     }
 }

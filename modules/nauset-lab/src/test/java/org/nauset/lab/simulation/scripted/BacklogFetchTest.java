@@ -74,8 +74,8 @@ class BacklogFetchTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 1000000, 1700000", "false, 3500000, 4400000"})
-    void onlyALaggingPeerReceivesTheWholeBurst(boolean isCurrent, long minBytes, long maxBytes) {
+    @CsvSource({"true, 0, 1, 400000", "true, 1100, 1000000, 1700000", "false, 0, 3500000, 4400000"})
+    void onlyALaggingPeerReceivesTheWholeBurst(boolean isCurrent, long unitAgeMillis, long minBytes, long maxBytes) {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
         ByzantinePeer requester = cluster.getByzantinePeer(3);
         cluster.runByteLoad(1000, 6000, List.of(0, 1, 2));
@@ -83,6 +83,7 @@ class BacklogFetchTest {
         if (isCurrent) {
             requester.network.broadcast(requester.signUnit(round, Bytes.EMPTY));
         }
+        cluster.runFor(unitAgeMillis);
         requester.setResponder((_, message) -> {
             if (message instanceof UnitMessage reply) {
                 fetchedBytes += reply.unit().payload().getLength();

@@ -104,6 +104,8 @@ class VariantQuotaTest {
             UnitMessage child = sendLinkedVariant(liar, forker.signUnit(round, Bytes.EMPTY));
             BitSet missingCreators = new BitSet();
             missingCreators.set(FORKER);
+            // The parents of a recent unit are not served to its creator.
+            cluster.runFor(1100);
             for (int count = 0; count < 5; count++) {
                 liar.network.send(
                         0,

@@ -1,0 +1,75 @@
+package org.nauset.lab.simulation.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.scenario.FaultAction;
+import org.nauset.lab.simulation.cluster.ProcessTiming;
+import org.nauset.lab.simulation.host.Host;
+
+/** Ten validators whose signature checks are slow, and three of which flood. */
+class FloodPacingTest {
+    private static final long SIGNATURE_MICROS = 150;
+    private static final int FLOODER_COUNT = 3;
+    private static final List<Integer> HONEST_INDEXES = List.of(3, 4, 5, 6, 7, 8, 9);
+
+    /** Runs the verification tasks one after another, and everything else at once. */
+    private record SlowVerificationHost(Host.Scheduler scheduler, Queue<Runnable> openTasks) implements Host {
+        @Override
+        public void scheduleStep(Runnable step) {
+            scheduler.scheduleAction(0, step);
+        }
+
+        @Override
+        public <T> void runTask(TaskRunner.Priority priority, Supplier<T> task, Consumer<T> onResult) {
+            if (priority != TaskRunner.Priority.VERIFICATION) {
+                scheduler.scheduleAction(0, () -> onResult.accept(task.get()));
+                return;
+            }
+            openTasks.add(() -> {
+                T checkedCount = task.get();
+                scheduler.scheduleAction(SIGNATURE_MICROS * (Integer) checkedCount, () -> {
+                    openTasks.remove();
+                    if (!openTasks.isEmpty()) {
+                        openTasks.element().run();
+                    }
+                    onResult.accept(checkedCount);
+                });
+            });
+            if (openTasks.size() == 1) {
+                openTasks.element().run();
+            }
+        }
+    }
+
+    @Test
+    void roundsDoNotOutrunTheSignatureChecks() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = FLOODER_COUNT + HONEST_INDEXES.size();
+            script.timing = new ProcessTiming(
+                    (scheduler, _) -> new SlowVerificationHost(scheduler, new ArrayDeque<>()), 0, 0, 0);
+            script.lies = List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD, List.of(0, 1, 2), 2));
+        });
+        // The flooders repeat these envelopes.
+        IntStream.range(0, 600)
+                .forEach(sequence -> cluster.submitEnvelope(FLOODER_COUNT, cluster.signInstructions(sequence, "")));
+        long startRound = cluster.getStatus(FLOODER_COUNT).quorumRound();
+
+        for (int sequence = 600; sequence < 900; sequence += 10) {
+            cluster.runLoad(sequence, 10, HONEST_INDEXES);
+            CoreStatus status = cluster.getStatus(FLOODER_COUNT);
+            assertThat(status.quorumRound() - status.certifiedHeight()).isLessThanOrEqualTo(6);
+        }
+
+        assertThat(cluster.getStatus(FLOODER_COUNT).quorumRound() - startRound).isBetween(12L, 40L);
+    }
+}

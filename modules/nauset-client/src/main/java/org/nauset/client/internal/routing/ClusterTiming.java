@@ -36,6 +36,9 @@ final class ClusterTiming {
     /** Flooders alone fill less of each block. */
     private static final double LOADED_FULLNESS = 0.4;
 
+    /** A load that fills one block within this time is high: about twice the standard load. */
+    private static final double HIGH_LOAD_FILL_MILLIS = 300;
+
     /** Slow rounds under the standard load fill less. */
     private static final double SATURATED_FULLNESS = 0.6;
     /** An entry's mean share of its envelope's header and signature. */
@@ -99,6 +102,11 @@ final class ClusterTiming {
 
     boolean hasBacklogReport(long nowMillis) {
         return nowMillis - backlogReportMillis < REPORT_VALIDITY_MILLIS;
+    }
+
+    /** True at rates for which validators delay envelopes to merge them, unless a disruption explains the rate. */
+    boolean isHighLoad(long nowMillis) {
+        return fullness * HIGH_LOAD_FILL_MILLIS > blockIntervalMillis && !isRecovering(nowMillis);
     }
 
     boolean isLoaded() {

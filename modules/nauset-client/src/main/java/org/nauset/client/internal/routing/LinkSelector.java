@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class LinkSelector {
     /** Consecutive envelopes stay on one link for this long, about half a round, so that the validator merges them. */
     private static final long RUN_MILLIS = 25;
+    /** Under high load validators merge for 400 ms or more, and every change of the link costs all of them a signature. */
+    private static final long HIGH_LOAD_RUN_MILLIS = 1000;
     /** While searching, a burst is divided among the candidates in runs of this many envelopes. */
     private static final int MAX_SEARCH_RUN_LENGTH = 128;
 
@@ -143,7 +145,7 @@ final class LinkSelector {
             return runLink;
         }
         prepareTrial(nowMillis);
-        runEndMillis = nowMillis + RUN_MILLIS;
+        runEndMillis = nowMillis + (timing.isHighLoad(nowMillis) ? HIGH_LOAD_RUN_MILLIS : RUN_MILLIS);
         runLink = selectReadyLink(envelope, null, nowMillis);
         if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.ProgressReporter;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.client.EntryOptions;
 import org.nauset.client.receipt.ReceiptJson;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.ProgressReporter;
 import org.nauset.client.ClientException;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.encoding.MalformedException;

@@ -1,4 +1,4 @@
-package org.nauset.cli.audit;
+package org.nauset.cli;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

@@ -8,12 +8,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
 /** A journal in a local file. Every commit is synced. */
 public final class SqliteDatabase implements Database {
     private static final int CACHE_KIBIBYTES = 64 << 10;
+    /** A quarter of the default, which halves the p99 of a commit (journal/durable-gateway.md). */
+    private static final int CHECKPOINT_PAGE_COUNT = 250;
 
     private final Path file;
     private final Connection connection;
@@ -43,11 +46,12 @@ public final class SqliteDatabase implements Database {
     /** A file has no standby, because nothing could take the lock from a frozen holder. */
     @Override
     public boolean tryLock() throws SQLException {
-        try {
+        try (Statement statement = connection.createStatement()) {
             lockChannel = FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (lockChannel.tryLock() == null) {
                 throw new OverlappingFileLockException();
             }
+            statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_PAGE_COUNT);
             return true;
         } catch (OverlappingFileLockException exception) {
             throw new SQLException("another gateway is using " + file + "; a standby needs PostgreSQL", exception);

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""Measures one HTTP gateway's added latency and sustained rate, and then the export of the resulting log."""
+"""Measures one HTTP gateway's added latency and sustained rate."""
 
 import argparse
 import json
 import subprocess
-import time
 
-from deployment import NAUSET, REPOSITORY_ROOT, Deployment, Server, format_journal_url, is_ready, wait_until
+from deployment import REPOSITORY_ROOT, Deployment, Server, format_journal_url, is_ready, wait_until
 
 LATENCY_RATE = 4000
 SUSTAINED_RATE = 10_000
@@ -19,15 +18,6 @@ def run_load(deployment: Deployment, gateway: Server, rate: int, *arguments: obj
         -Xms2g -Xmx2g -XX:+AlwaysPreTouch -cp 'modules/nauset-cli/target/lib/*' checks/gateway/LoadGenerator.java "$@" """
     command = ["bash", "-c", script, "bash", gateway.port, deployment.state_directory / "token", rate, WARMUP_SECONDS, *arguments]
     return list(map(json.loads, subprocess.check_output(list(map(str, command)), cwd=REPOSITORY_ROOT).splitlines()))
-
-
-def time_export(deployment: Deployment) -> float:
-    directory = deployment.cluster_directory
-    start_seconds = time.monotonic()
-    subprocess.check_call(
-        [NAUSET, "export", "--genesis", directory / "genesis.json", directory / "validators/0/data"], stdout=subprocess.DEVNULL
-    )
-    return time.monotonic() - start_seconds
 
 
 def main() -> None:
@@ -50,7 +40,6 @@ def main() -> None:
         for name, result in zip(names, results, strict=True):
             print(arguments.journal, name, json.dumps(result))
         final_count = sum(result["final_count"] for result in results)
-        print(f"export_entries_per_second={final_count / time_export(deployment):.0f}")
         payloads = [entry["payload_base64"] for entry in deployment.read_entries()]
         if not len(payloads) == len(set(payloads)) == final_count:
             raise SystemExit(f"entry_count={len(payloads)} and distinct_count={len(set(payloads))}; expected {final_count}")

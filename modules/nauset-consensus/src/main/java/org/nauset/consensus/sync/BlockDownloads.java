@@ -50,7 +50,7 @@ final class BlockDownloads {
                 Math.ceilDiv(PeerMessage.SYNC_REPLY_BYTES, recentBlockBytes), 1, BlockRequest.MAX_BLOCK_COUNT);
     }
 
-    void handleReply(int peer, BlockReply reply) {
+    void handleReply(int peer, BlockReply reply, TaskRunner.Priority priority) {
         BlockDownload download = sources.acceptReply(BlockDownload.class, peer, reply.requestId());
         if (download == null) {
             return;
@@ -62,7 +62,7 @@ final class BlockDownloads {
         context.ports()
                 .tasks()
                 .runTask(
-                        TaskRunner.Priority.BACKGROUND,
+                        priority,
                         () -> verifyReply(download, reply),
                         verified -> handleVerifiedReply(download, verified));
     }

@@ -9,6 +9,7 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.StoredHeights;
+import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Committee;
 
@@ -46,7 +47,7 @@ public final class OtherEpochSync {
         switch (message) {
             case PeerStatus status -> peerHeights.recordStatus(peer, status);
             case StoredHeights report -> reports.handleReport(peer, report);
-            case BlockReply reply -> blockDownloads.handleReply(peer, reply);
+            case BlockReply reply -> blockDownloads.handleReply(peer, reply, TaskRunner.Priority.BACKGROUND);
             case SnapshotReply reply -> snapshotDownloads.handleReply(peer, reply);
             default -> {}
         }

@@ -11,6 +11,7 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.port.BackfillStatus;
+import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.sync.SyncSources.Candidate;
 import org.nauset.consensus.sync.SyncSources.Outcome;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -146,7 +147,8 @@ public final class Synchronizer {
     }
 
     public void handleBlockReply(int peer, BlockReply reply) {
-        blockDownloads.handleReply(peer, reply);
+        // The critical workers are idle while nothing is decided, and the background ones starve on a busy host.
+        blockDownloads.handleReply(peer, reply, shouldDecide() ? Priority.BACKGROUND : Priority.CRITICAL);
     }
 
     public void handleSnapshotReply(int peer, SnapshotReply reply) {
@@ -192,7 +194,7 @@ public final class Synchronizer {
 
     /** False while downloads will overtake anything decided here. */
     public boolean shouldDecide() {
-        return state != State.AWAITING_SNAPSHOT && state != State.DOWNLOADING;
+        return state != State.AWAITING_SNAPSHOT && state != State.DOWNLOADING && state != State.OBSERVING;
     }
 
     /** False while this validator needs its CPU to catch up. */
@@ -213,13 +215,13 @@ public final class Synchronizer {
                         && sources.isOwnLinkSlow()
                 ? peerHeights.getQuorumHeight()
                 : Long.MAX_VALUE;
-        if (Math.min(peerHeights.getHighestHeight(), arrivedHeight) <= chain.getCertifiedHeight()) {
+        if (peerHeights.getHighestHeight() <= chain.getCertifiedHeight()) {
             behindSinceMillis = nowMillis;
         }
         farBehindSinceMillis = isFarBehind() ? Math.min(farBehindSinceMillis, nowMillis) : Long.MAX_VALUE;
         if (isFarBehind()) {
-            long lastHeight = Math.min(peerHeights.getClusterHeight(), arrivedHeight);
-            targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, lastHeight) - 1;
+
+            targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, getDownloadableHeight()) - 1;
         }
         // Downloads may be slower than the cluster. Only a snapshot whose next rounds are held then ends the lag.
         long nearestSnapshotHeight = roundDownToSnapshot(peerHeights.getClusterHeight()
@@ -239,17 +241,14 @@ public final class Synchronizer {
             targetHeight = 0;
         } else if (state == State.STALLED || state == State.OBSERVING) {
             // A single claim may be a lie, so it extends the target only a little.
-            targetHeight = Math.max(
-                    Math.min(peerHeights.getClusterHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS),
-                    Math.min(peerHeights.getHighestHeight(), chain.getCertifiedHeight() + FAR_BEHIND_BLOCKS));
+            targetHeight = Math.min(peerHeights.getHighestHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS);
         }
     }
 
     private State selectState(long nowMillis) {
         boolean isBelowTarget = chain.getDecidedHeight() < targetHeight;
         if (isFarBehind() && isBelowTarget) {
-            return isSnapshotBehind(peerHeights.getClusterHeight())
-                            && nowMillis - farBehindSinceMillis < SNAPSHOT_WAIT_MILLIS
+            return isSnapshotBehind(getDownloadableHeight()) && nowMillis - farBehindSinceMillis < SNAPSHOT_WAIT_MILLIS
                     ? State.AWAITING_SNAPSHOT
                     : State.DOWNLOADING;
         }
@@ -266,6 +265,11 @@ public final class Synchronizer {
         return !shouldDecide() && isBelowTarget ? State.DOWNLOADING : State.FOLLOWING;
     }
 
+    /** An honest peer has reached this height, and no unit up to it is queued on a slow link. */
+    private long getDownloadableHeight() {
+        return Math.min(peerHeights.getClusterHeight(), arrivedHeight);
+    }
+
     private boolean hasUnitsInFlight() {
         return arrivedHeight != Long.MAX_VALUE;
     }
@@ -276,20 +280,19 @@ public final class Synchronizer {
 
     /** True if a peer at peerHeight has a snapshot that saves more than a few blocks. */
     private boolean isSnapshotBehind(long peerHeight) {
-        return Math.min(peerHeight, arrivedHeight)
+        return peerHeight
                 > chain.getDecidedHeight() + context.cluster().getParameters().snapshotInterval() + FAR_BEHIND_BLOCKS;
     }
 
     /** True if the candidate has the newest snapshot, and that skips more missed blocks than held ones, or units have been
      * dropped faster than downloads replace them. */
     private boolean canReplaceDownloads(Candidate candidate) {
-        long height = roundDownToSnapshot(peerHeights.getClusterHeight());
+        long height = roundDownToSnapshot(getDownloadableHeight());
         long missedCount = Math.min(height, targetHeight) - chain.getDecidedHeight();
         long heldCount = Math.max(0, height - targetHeight);
         return state == State.DOWNLOADING
                 && candidate.status().snapshotHeight() >= height
                 && height > chain.getDecidedHeight() + LAG_BLOCKS
-                && height <= arrivedHeight
                 && (missedCount >= heldCount + FAR_BEHIND_BLOCKS
                         || heldUnits.hasOverflowedAbove(chain.getDecidedHeight()));
     }
@@ -321,9 +324,7 @@ public final class Synchronizer {
     }
 
     private void startDownloads() {
-        long backlogBytes = context.ports().store().isFull()
-                ? Integer.MAX_VALUE
-                : context.ports().store().getBacklogBytes();
+        long backlogBytes = context.ports().store().getBacklogBytes();
         if (backlogBytes > WINDOW_BYTES || context.ports().store().isFull()) {
             return;
         }
@@ -344,7 +345,7 @@ public final class Synchronizer {
 
     /** Returns true if it started a download from the candidate. */
     private boolean requestSnapshot(Candidate candidate) {
-        long reachedHeight = Math.min(candidate.status().certifiedHeight(), peerHeights.getClusterHeight());
+        long reachedHeight = Math.min(candidate.status().certifiedHeight(), getDownloadableHeight());
         boolean isUseful = isSnapshotBehind(reachedHeight)
                 || canReplaceDownloads(candidate)
                 || (reachedHeight > chain.getCertifiedHeight() && getStallMillis() >= SNAPSHOT_FALLBACK_MILLIS);

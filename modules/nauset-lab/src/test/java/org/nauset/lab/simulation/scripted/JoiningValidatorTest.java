@@ -47,7 +47,7 @@ class JoiningValidatorTest {
 
         cluster.dropDeliveries(delivery -> delivery.message() instanceof BlockRequest && delivery.recipient() < 4);
 
-        assertThat(measureMaxLagBlocks(6000)).isLessThan(24);
+        assertThat(measureMaxLagBlocks(6000)).isLessThanOrEqualTo(15);
     }
 
     @Test

@@ -13,7 +13,7 @@ A unit omits an envelope only if one of its own ancestors holds a copy, and the 
 | Rejected without building | Reason |
 |---|---|
 | Any admitted unit counts, with a timeout for becoming an ancestor | A liar can send units that are admitted, never linked and never checked, so it could repeat the delay unexposed. |
-| Check the copy's signature first | It costs 45 µs per copy on the consensus thread during the storm. A forged copy in an ancestor is ordered, which exposes the forger anyway. |
+| Check the copy's signature first | It costs 45 µs per copy on the consensus thread during the storm. A forged copy in an ancestor is ordered, which exposes the forger anyway. Later adopted: [the first forged copies doubled latency](fork-onset.md). |
 | Also look for copies at admission | The index would be shared with the client threads, to save one signature check. |
 
 ## Wrong guesses

@@ -1,5 +1,7 @@
 # The cost of fork alerts
 
+Alerts are now [sent only on demand](fork-onset.md), or beside 0.1.0 peers.
+
 **Problem.** When 21 of 64 validators forked at once, rounds on 64 hosts fell from 19 to 4 per second before they settled at 10.
 The simulator, which charges no CPU time, stalled for about 0.45 to 0.75 s; the hosts lost about 1.2 s. Each validator sent one
 alert per forker, so each signed f times q alerts, and it verified certificates on the consensus thread.

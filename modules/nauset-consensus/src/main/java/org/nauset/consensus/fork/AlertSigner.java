@@ -55,6 +55,11 @@ public final class AlertSigner {
     /** By sender and forker. */
     private final int[][] choiceCounts;
 
+    /** By sender and forker, the variants beyond one per round that have been signed since the start. */
+    private final int[][] extraVariantCounts;
+    /** What the {@link VariantQuota} of an honest sender admits. */
+    private final int maxExtraVariantCount;
+
     private final Set<Digest> chosenAlerts = new HashSet<>();
 
     /** By alert. A share is empty until its choice is durable and it has been computed. */
@@ -64,6 +69,8 @@ public final class AlertSigner {
         this.context = context;
         this.graph = graph;
         this.forks = forks;
+        extraVariantCounts = new int[context.getValidatorCount()][context.getValidatorCount()];
+        maxExtraVariantCount = VariantQuota.UNITS_PER_PEER * context.getValidatorCount();
         choiceCounts = new int[context.getValidatorCount()][context.getValidatorCount()];
     }
 
@@ -82,9 +89,14 @@ public final class AlertSigner {
         }
         Digest digest = alert.computeDigest();
         if (!chosenAlerts.contains(digest)) {
-            if (forkers.stream().anyMatch(forker -> choiceCounts[peer][forker] >= MAX_SIGNED_ALERTS)) {
+            int[] variantCounts = extraVariantCounts[peer].clone();
+            alert.listExtraVariants().forEach(variant -> variantCounts[variant.creator()]++);
+            if (forkers.stream()
+                    .anyMatch(forker -> choiceCounts[peer][forker] >= MAX_SIGNED_ALERTS
+                            || variantCounts[forker] > maxExtraVariantCount)) {
                 return;
             }
+            extraVariantCounts[peer] = variantCounts;
             Choice choice = new Choice(peer, digest, forkers);
             countChoice(choice);
             context.ports().store().putSafetyRecord(KEY_PREFIX + digest, choice.encode());
@@ -105,9 +117,7 @@ public final class AlertSigner {
                 + context.cluster().getParameters().gcDepth();
         return forkers.stream().allMatch(forks::isMuted)
                 && alert.getHighestRound() <= graph.getCeiling()
-                && alert.units().size()
-                        <= (roundCount + (long) VariantQuota.UNITS_PER_PEER * context.getValidatorCount())
-                                * forkers.cardinality();
+                && alert.units().size() <= (roundCount + maxExtraVariantCount) * forkers.cardinality();
     }
 
     private void countChoice(Choice choice) {

@@ -112,10 +112,6 @@ public final class ForkRegistry {
         return forkers.get(validatorIndex);
     }
 
-    public int getForkerCount() {
-        return proofs.size();
-    }
-
     public BitSet copyForkers() {
         return (BitSet) forkers.clone();
     }

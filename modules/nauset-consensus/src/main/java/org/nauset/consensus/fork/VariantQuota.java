@@ -21,8 +21,8 @@ import org.nauset.protocol.unit.UnitReference;
 public final class VariantQuota {
     /** Per peer and forker. An honest peer pushes at most three units, and most of those are known. */
     static final int UNITS_PER_PEER = 4;
-    /** Every honest validator has the proof within this many rounds. */
-    private static final int ROUND_COUNT = 8;
+    /** Peers normally have the proof within this many rounds. Colluders could use further ones to relay new units. */
+    private static final int ROUND_COUNT = 3;
 
     private record Quota(
             long openedMillis, long highestRound, Multiset<Integer> chargedPeers, Set<UnitReference> units) {}

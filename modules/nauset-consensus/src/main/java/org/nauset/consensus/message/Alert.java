@@ -31,12 +31,18 @@ public record Alert(int sender, List<UnitReference> units) implements PeerMessag
         return forkers;
     }
 
-    /** True if two units have one round and creator. */
     public boolean hasVariants() {
+        return !listExtraVariants().isEmpty();
+    }
+
+    /** The units with the round and creator of their predecessor. */
+    public List<UnitReference> listExtraVariants() {
         return IntStream.range(1, units.size())
-                .anyMatch(index -> units.get(index).round()
+                .filter(index -> units.get(index).round()
                                 == units.get(index - 1).round()
-                        && units.get(index).creator() == units.get(index - 1).creator());
+                        && units.get(index).creator() == units.get(index - 1).creator())
+                .mapToObj(units::get)
+                .toList();
     }
 
     public long getHighestRound() {

@@ -49,6 +49,13 @@ class TimedRunTest {
                 .isLessThan(measureLatency(1, "--crashed 4").get("settled_block_ms") * 2 / 3);
     }
 
+    /** A round's 24 writes alone take 160 ms of such a host. The measured CPU time only adds to that. */
+    @Test
+    void shortageOfCpuSlowsTheBlocks() {
+        assertThat(measureLatency(1, "--host-cores 0.05").get("settled_block_ms"))
+                .isGreaterThan(160);
+    }
+
     @Test
     void withholdingCausesNoCatchUp() {
         assertThat(measureLatency(1, "--lie WITHHOLD")).containsEntry("block_requests", 0L);

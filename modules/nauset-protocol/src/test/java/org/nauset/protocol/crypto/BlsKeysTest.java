@@ -3,6 +3,7 @@ package org.nauset.protocol.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import supranational.blst.P1;
@@ -55,6 +56,19 @@ class BlsKeysTest {
         assertThat(torsionPoint.is_inf()).isFalse();
         assertThat(verifyingKey.verify(
                         MESSAGE, new P1(signature).add(torsionPoint).compress()))
+                .isFalse();
+    }
+
+    @Test
+    void batchFailsIfItsSignaturesAreValidOnlyAsASum() {
+        List<byte[]> messages = List.of(MESSAGE, new byte[] {4});
+        byte[] second = BlsKeys.createSigningKey(keys.secretShares().get(0)).sign(messages.get(1));
+
+        assertThat(BlsKeys.verifyBatch(verifyingKey, messages, List.of(signature, second)))
+                .isTrue();
+        assertThat(BlsKeys.verifyBatch(verifyingKey, messages, List.of(second, signature)))
+                .isFalse();
+        assertThat(BlsKeys.verifyBatch(verifyingKey, messages, List.of(signature, new byte[48])))
                 .isFalse();
     }
 

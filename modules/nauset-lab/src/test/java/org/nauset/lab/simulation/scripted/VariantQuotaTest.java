@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -13,12 +14,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.Alert;
+import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.unit.ForkProof;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** 13 validators, of which exactly a quorum is honest. Validator 9 forks, and the three after it collude. */
@@ -134,6 +140,70 @@ class VariantQuotaTest {
 
         assertOrdered(variants);
         assertThat(alerts).anyMatch(alert -> alert.sender() == 0 && alert.hasVariants());
+    }
+
+    @Test
+    void alertsOfOneSenderGetSharesForNoMoreVariantsThanAQuotaAdmits() {
+        proveFork();
+        ByzantinePeer liar = cluster.getByzantinePeer(10);
+        List<Digest> signedAlerts = new ArrayList<>();
+        liar.setResponder((_, message) -> {
+            if (message instanceof AlertShare share) {
+                signedAlerts.add(share.alertDigest());
+            }
+        });
+        List<Alert> sentAlerts = Stream.of(4 * 13 + 2, 4 * 13 + 1, 2)
+                .map(count -> new Alert(
+                        10,
+                        signVariants(count).stream()
+                                .map(variant -> variant.unit().getReference())
+                                .sorted()
+                                .toList()))
+                .toList();
+
+        sentAlerts.forEach(alert -> liar.network.send(0, alert));
+        cluster.runFor(100);
+
+        assertThat(signedAlerts).containsExactly(sentAlerts.get(1).computeDigest());
+    }
+
+    @Test
+    void quotaCoversNoUnitLongAfterTheMuting() {
+        proveFork();
+        ByzantinePeer relay = cluster.getByzantinePeer(10);
+        relay.setResponder((_, message) -> {
+            if (message instanceof UnitMessage unit) {
+                forker.recordUnit(unit);
+            }
+        });
+        cluster.resumeRounds();
+        cluster.waitForIdenticalBlocks(10);
+        UnitMessage lateUnit = forker.signUnit(cluster.pauseRounds(), Bytes.EMPTY);
+        int retainedCount = cluster.getStatus(0).retainedUnitCount();
+
+        relay.network.send(0, lateUnit);
+        cluster.runFor(100);
+
+        assertThat(cluster.getStatus(0).retainedUnitCount()).isEqualTo(retainedCount);
+        assertThat(countAdmittedVariants(10)).isEqualTo(4);
+    }
+
+    @Test
+    void proofWithAForgedSignatureMutesNobody() {
+        SignedHeader signed = forker.signUnit(round, Bytes.EMPTY).unit().signedHeader();
+        SignedHeader forged = SignedHeader.sign(
+                cluster.getSigningContext(),
+                cluster.keys.validatorKeys().get(10).validatorKey(),
+                forker.signUnit(round, Bytes.EMPTY).unit().getHeader());
+
+        cluster.getByzantinePeer(10).network.send(0, new ForkProofMessage(new ForkProof(signed, forged)));
+        cluster.runFor(100);
+        assertThat(cluster.getStatus(0).mutedValidators()).isEmpty();
+
+        SignedHeader second = forker.signUnit(round, Bytes.EMPTY).unit().signedHeader();
+        cluster.getByzantinePeer(11).network.send(0, new ForkProofMessage(new ForkProof(signed, second)));
+        cluster.runFor(100);
+        assertThat(cluster.getStatus(0).mutedValidators()).containsExactly(FORKER);
     }
 
     private List<UnitMessage> signVariants(int count) {

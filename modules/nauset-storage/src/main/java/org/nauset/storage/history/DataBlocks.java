@@ -19,7 +19,7 @@ import org.nauset.storage.log.RetainedRange;
  */
 public final class DataBlocks {
     /** Readers that follow the newest entries, and peers that catch up, find this many segments in the page cache. */
-    public static final int CACHED_SEGMENT_COUNT = 6;
+    public static final int CACHED_SEGMENT_COUNT = 2;
 
     private final LogDirectory directory;
     private final LogBlocks log;

@@ -14,6 +14,12 @@ final class ClusterTiming {
 
     /** Above the usual latency and one TCP retransmission. */
     static final long MIN_TIMEOUT_MILLIS = 600;
+    /** A gateway that rarely sends has no sample for long, and in a slow cluster would start a search for each envelope. */
+    private static final double INITIAL_LATENCY_MILLIS = 1100;
+
+    /** Validators that have just started need this long, and a failover would cost them further handshakes. */
+    private static final double OUTAGE_TIMEOUT_MILLIS = 2000;
+
     /** An honest validator needs 6 to 9 blocks. A liar can raise a gateway's latency, but not the block interval. */
     private static final int MAX_TIMEOUT_BLOCKS = 12;
     /** The range of that bound. Fast blocks do not shorten the network path, and an idle cluster makes few blocks. */
@@ -49,9 +55,10 @@ final class ClusterTiming {
     /** The moving average of the part of a block's capacity that is used. */
     private double fullness;
 
-    private double latencyMillis = 600;
-    private double blockIntervalMillis = 100;
-    private double usualIntervalMillis = blockIntervalMillis;
+    private double latencyMillis = INITIAL_LATENCY_MILLIS;
+
+    private double blockIntervalMillis = 150;
+    private double usualIntervalMillis = 100;
     /** The mean of a block's timestamp minus the local send time of its envelopes; NaN before the first sample. */
     private double clockOffsetMillis = Double.NaN;
 
@@ -59,6 +66,7 @@ final class ClusterTiming {
     private long receiptMillis = DISTANT_PAST;
     private long backlogReportMillis = DISTANT_PAST;
     private long disruptionMillis = DISTANT_PAST;
+    private long outageEndMillis = DISTANT_PAST;
     private long stallEndMillis = DISTANT_PAST;
     private @Nullable BlockHeader newestHeader;
     private @Nullable BlockHeader intervalStartHeader;
@@ -80,7 +88,8 @@ final class ClusterTiming {
         // Around saturation, honest validators begin to queue.
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
         double factor = 1.2 + load * (hasBacklogReport(receiptMillis) ? 0.8 : 0.3);
-        return (long) Math.max(MIN_TIMEOUT_MILLIS, Math.min(boundMillis * (1 + load), factor * latencyMillis + 200));
+        double minMillis = isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+        return (long) Math.max(minMillis, Math.min(boundMillis * (1 + load), factor * latencyMillis + 200));
     }
 
     long getLatencyMillis() {
@@ -126,6 +135,19 @@ final class ClusterTiming {
     /** Records the end of a time without links or blocks, or blocks at under a third of their usual rate. */
     void recordDisruption(long nowMillis) {
         disruptionMillis = nowMillis;
+    }
+
+    /** Records the first link after several validators in a row have refused connections. */
+    void recordOutageEnd(long nowMillis) {
+        outageEndMillis = nowMillis;
+    }
+
+    long getOutageEndMillis() {
+        return outageEndMillis;
+    }
+
+    boolean isAfterOutage(long nowMillis) {
+        return outageEndMillis != DISTANT_PAST && nowMillis - outageEndMillis < RECOVERY_MILLIS;
     }
 
     boolean isRecovering(long nowMillis) {

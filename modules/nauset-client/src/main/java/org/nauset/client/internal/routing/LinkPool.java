@@ -38,13 +38,14 @@ final class LinkPool {
     private static final int MAX_REFUSING_COUNT = 3;
 
     /** A handshake of this age, times the unfinished attempts, no longer delays the next one. */
-    private static final long HANDSHAKE_HEDGE_MILLIS = 2000;
+    private static final long HANDSHAKE_HEDGE_MILLIS = 1000;
 
     private static final long BACKLOG_HANDSHAKE_HEDGE_MILLIS = 500;
 
     /** From this many open envelopes a gateway may have two recent handshakes, and one more for each factor of four. */
-    private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 16;
+    private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 256;
 
+    private static final int OUTAGE_FAILURE_COUNT = 3;
     private static final long MIN_RECONNECT_MILLIS = 25;
     private static final long MAX_RECONNECT_MILLIS = 800;
     /** Ranges of exponential backoff. */
@@ -61,6 +62,8 @@ final class LinkPool {
         NONE,
         /** Validators are working off a backlog, so standbys can wait. */
         DEFERRED,
+        /** Validators have just started, and other gateways need their first link. */
+        POSTPONED,
 
         /** Every window is full. */
         CAPACITY,
@@ -225,6 +228,10 @@ final class LinkPool {
         return nowMillis - nextConnectMillis < ClusterTiming.MIN_TIMEOUT_MILLIS;
     }
 
+    boolean indicatesOutage() {
+        return connectFailureCount >= OUTAGE_FAILURE_COUNT;
+    }
+
     boolean hasFailed(Link link) {
         return penalties.containsKey(link.validatorIndex);
     }
@@ -280,14 +287,17 @@ final class LinkPool {
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
-        if (demand != Demand.NONE && demand != Demand.DEFERRED && nowMillis >= nextConnectMillis) {
+        if (demand.compareTo(Demand.CAPACITY) >= 0 && nowMillis >= nextConnectMillis) {
             meetDemand(demand, targetCount, nowMillis);
         }
 
         long intervalMillis = isBusy ? BUSY_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS;
         if (nowMillis >= nextMaintenanceMillis || nextMaintenanceMillis - nowMillis > 2 * intervalMillis) {
             nextMaintenanceMillis = nowMillis + drawInterval(intervalMillis);
-            if (demand != Demand.DEFERRED || isBusy || links.size() < MAX_REFUSING_COUNT) {
+            boolean canWait = demand == Demand.POSTPONED
+                    || (demand == Demand.DEFERRED && links.size() >= MAX_REFUSING_COUNT)
+                    || computeHandshakeAllowance(nowMillis) <= 0;
+            if (isBusy || !canWait) {
                 changeOneLink(targetCount, isBusy, nowMillis);
             }
         }
@@ -309,14 +319,16 @@ final class LinkPool {
         if (demand != Demand.CAPACITY) {
             missingCount = countLinks(link -> link.window.isRefusing()) >= MAX_REFUSING_COUNT * maxHandshakeCount
                     ? 0
-                    : Math.min(missingCount, 2 - countLinks(LinkPool::isUsable));
+                    : Math.min(missingCount, Math.min(2, maxHandshakeCount) - countLinks(LinkPool::isUsable));
         }
         if (missingCount > 0 && links.size() < targetCount) {
             for (; missingCount > 0 && links.size() < targetCount; missingCount--) {
                 openNextLink(nowMillis);
             }
             postponeMaintenance(nowMillis);
-        } else if (demand == Demand.REPLACEMENT && nowMillis >= nextReplacementMillis) {
+        } else if (demand == Demand.REPLACEMENT
+                && nowMillis >= nextReplacementMillis
+                && computeHandshakeAllowance(nowMillis) > 0) {
             nextReplacementMillis = nowMillis + drawReplacementDelay(0);
             openNextLink(nowMillis);
             if (links.size() > targetCount) {

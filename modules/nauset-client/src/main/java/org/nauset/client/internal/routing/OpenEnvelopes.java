@@ -2,6 +2,7 @@ package org.nauset.client.internal.routing;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -16,8 +17,10 @@ final class OpenEnvelopes {
 
     /** By key, oldest first. Bounded by the gateway's in-flight limit. */
     private final Map<Long, RoutedEnvelope> envelopes = new LinkedHashMap<>();
-    /** Lowest sequence number first, which closes gaps. May hold finished envelopes. */
-    private final Queue<RoutedEnvelope> queue = new PriorityQueue<>(Comparator.comparingLong(envelope -> envelope.key));
+    /** Deferred ones last, and otherwise lowest sequence number first, which closes gaps. May hold finished envelopes. */
+    private final Queue<RoutedEnvelope> queue =
+            new PriorityQueue<>(Comparator.<RoutedEnvelope, Boolean>comparing(envelope -> envelope.isDeferred)
+                    .thenComparingLong(envelope -> envelope.key));
 
     private long sizeBytes;
     private long resentCount;
@@ -26,6 +29,7 @@ final class OpenEnvelopes {
     void addEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
         RoutedEnvelope routed = new RoutedEnvelope(envelope, isResumed, nowMillis);
         if (envelopes.putIfAbsent(routed.key, routed) == null) {
+
             queue.add(routed);
             sizeBytes += routed.getSizeBytes();
         }
@@ -42,6 +46,14 @@ final class OpenEnvelopes {
         routed.isFinished = true;
         sizeBytes -= routed.getSizeBytes();
         return routed;
+    }
+
+    /** Defers the queued envelopes that have been open since before beforeMillis. */
+    void deferBacklog(long beforeMillis) {
+        List<RoutedEnvelope> backlog = List.copyOf(queue);
+        queue.clear();
+        backlog.forEach(envelope -> envelope.isDeferred = envelope.startMillis < beforeMillis);
+        queue.addAll(backlog);
     }
 
     int getCount() {

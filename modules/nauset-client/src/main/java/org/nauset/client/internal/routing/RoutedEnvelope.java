@@ -20,6 +20,9 @@ final class RoutedEnvelope {
     /** If true, the next transmission goes over two links. */
     boolean needsTwoCopies;
 
+    /** True if it has waited through an outage, and yields to envelopes that can still be final in time. */
+    boolean isDeferred;
+
     boolean wasSent;
     boolean isFinished;
 

@@ -47,6 +47,7 @@ public final class Router {
     private static final long MAX_DEFERRAL_MILLIS = 30_000;
 
     private static final long CONGESTED_WAIT_MILLIS = 2000;
+    private static final long PROMISED_LATENCY_MILLIS = 3000;
 
     private final GatewayPorts ports;
     private final Listener listener;
@@ -112,6 +113,7 @@ public final class Router {
      * @param heldCount the instructions that the owner will sign once a validator has answered
      */
     public long runStep(int heldCount) {
+
         long nowMillis = ports.getMillis();
         if (ports.getCommittee().epoch() != directory.getCommittee().epoch()) {
             directory = ports.getDirectory();
@@ -122,7 +124,7 @@ public final class Router {
             lossDetector.checkLink(link, nowMillis);
             checkProof(link);
         }
-        long waitedMillis = getWaitedMillis(nowMillis);
+        long waitedMillis = Math.min(getWaitedMillis(nowMillis), nowMillis - timing.getOutageEndMillis());
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
         sendQueued(false, nowMillis);
         // More links into a saturated cluster would only take more places in its queues.
@@ -274,7 +276,21 @@ public final class Router {
                     !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
             return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;
         }
-        return !hasHadReadyLink || waitedMillis >= timeoutMillis ? LinkPool.Demand.FAILOVER : LinkPool.Demand.NONE;
+        if (!hasHadReadyLink || waitedMillis >= timeoutMillis) {
+            return LinkPool.Demand.FAILOVER;
+        }
+        return timing.isAfterOutage(ports.getMillis()) ? LinkPool.Demand.POSTPONED : LinkPool.Demand.NONE;
+    }
+
+    /** A link has become ready, and the gateway has no other. */
+    private void handleOnlyLink(long nowMillis) {
+        timing.recordDisruption(nowMillis);
+        if (pool.indicatesOutage()) {
+            timing.recordOutageEnd(nowMillis);
+            if (!isOrdered) {
+                envelopes.deferBacklog(nowMillis - PROMISED_LATENCY_MILLIS);
+            }
+        }
     }
 
     private void handleClosedLink(Link link) {
@@ -303,7 +319,7 @@ public final class Router {
             long nowMillis = ports.getMillis();
             boolean isNew = link.getState() == Link.State.CONNECTING;
             if (pool.findNearest(other -> other.getState() != Link.State.CONNECTING) == null) {
-                timing.recordDisruption(nowMillis);
+                handleOnlyLink(nowMillis);
             }
             pool.recordStatus(link, nowMillis);
             if (isNew

@@ -101,6 +101,8 @@ public final class ClientRuntime implements AutoCloseable {
         return builder.eventLoopGroup(eventLoop)
                 .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                // Keeps this socket's ephemeral port from blocking a validator that restarts on the same host.
+                .withOption(ChannelOption.SO_REUSEADDR, true)
                 .executor(eventLoop)
                 .offloadExecutor(handshakeExecutor)
                 .sslContext(tlsContexts.computeIfAbsent(member, this::createTlsContext))

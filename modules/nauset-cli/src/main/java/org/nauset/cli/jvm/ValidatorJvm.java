@@ -74,7 +74,7 @@ public final class ValidatorJvm {
                 "-Xmx" + heapMebibytes + "m",
                 // On a shared machine, low-priority threads would yield to every other process.
                 "-XX:ThreadPriorityPolicy=0",
-                "-Dnauset.optimizingCompilerNice=0");
+                "-Dnauset.idleScheduling=false");
     }
 
     /**

@@ -24,7 +24,7 @@ public final class LoadEstimator {
     private final double[] byteRates;
     private long newEnvelopeCount;
     private long updateMillis;
-    /** From 0 at the threshold to 1 at twice the threshold. */
+    /** From 0 at the threshold to 1 at twice the threshold, and 1 during the warm-up. */
     private double delayFraction;
     /** The time in which the (f + 1)-th busiest creator reaches MAX_FILL_FRACTION. */
     private double fillMillis;
@@ -50,11 +50,12 @@ public final class LoadEstimator {
         int quorumSize = committee.getQuorumSize();
         double rate = Arrays.stream(decayAndSortRates(instructionRates, decayFactor), 0, quorumSize)
                 .sum();
-        delayFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
+        double loadFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
+        delayFraction = nowMillis < settings.highLoad().warmUpMillis() ? 1 : loadFraction;
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
         fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
         ClusterLoad load = new ClusterLoad(
-                newEnvelopeCount, Math.round(delayFraction * settings.highLoad().mergeDelayMillis()));
+                newEnvelopeCount, Math.round(loadFraction * settings.highLoad().mergeDelayMillis()));
         newEnvelopeCount = 0;
         return load;
     }

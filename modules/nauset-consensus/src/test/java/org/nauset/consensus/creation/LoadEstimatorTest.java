@@ -38,6 +38,21 @@ final class LoadEstimatorTest {
     }
 
     @Test
+    void warmUpSlowsRoundsWithoutAMergeDelay() {
+        LoadEstimator cold = new LoadEstimator(
+                GENESIS.createCommittee(),
+                CoreSettings.createDefaults(0, 0).withHighLoad(new HighLoadTuning(48_000, 400, 150, 125, 1000)),
+                0);
+
+        assertThat(cold.updateEstimate(999).mergeDelayMillis()).isZero();
+        assertThat(cold.getRoundIntervalMillis()).isEqualTo(125);
+        assertThat(cold.getFlushDelayMillis()).isEqualTo(150);
+
+        cold.updateEstimate(1000);
+        assertThat(cold.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
+    }
+
+    @Test
     void fullUnitsKeepRoundsShort() {
         runRounds(_ -> 10_000, GENESIS.parameters().maxUnitBytes() / 500);
 

@@ -197,6 +197,7 @@ final class RunSummary {
             if (outage.untilSeconds() < Fault.NO_END_SECONDS) {
                 node.put("quorum_seconds", roundValue(outage.untilSeconds()));
                 addRecovery(node, "from_quorum", (int) outage.untilSeconds(), untilSecond);
+                addRecovery(node, "after_quorum", (int) Math.ceil(outage.untilSeconds()), untilSecond);
                 addRecovery(node, "recovered", outage.getRecoveredSecond(), untilSecond);
             }
         }

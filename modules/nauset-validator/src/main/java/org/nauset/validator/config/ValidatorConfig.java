@@ -34,6 +34,12 @@ public record ValidatorConfig(
     private static final int DEFAULT_INPUT_POLL_INTERVAL_MILLIS = 2;
     private static final int MAX_INPUT_POLL_INTERVAL_MILLIS = 50;
 
+    /** From this size on, rounds at the usual interval saturate four cores until the JVM has compiled their code. */
+    private static final int MIN_WARM_UP_VALIDATOR_COUNT = 32;
+
+    private static final long DEFAULT_WARM_UP_MILLIS = 15_000;
+    private static final long MAX_WARM_UP_MILLIS = 300_000;
+
     /** @throws ConfigException if a file is unreadable, a key is unknown or invalid, or a secret key is not this validator's */
     public static ValidatorConfig read(Path file) {
         ConfigFile config = ConfigFile.read(file);
@@ -53,7 +59,7 @@ public record ValidatorConfig(
         int inputPollIntervalMillis = config.getInt(
                 "input_poll_interval_millis", DEFAULT_INPUT_POLL_INTERVAL_MILLIS, 0, MAX_INPUT_POLL_INTERVAL_MILLIS);
         CoreTuning tuning = readTuning(config);
-        HighLoadTuning highLoad = readHighLoadTuning(config);
+        HighLoadTuning highLoad = readHighLoadTuning(config, genesis.getValidatorCount());
         CredentialFiles credentialFiles = CredentialFiles.read(config, storage.dataDirectory());
         EpochFiles epochFiles = EpochFiles.read(config, genesis);
         config.rejectUnknownKeys();
@@ -80,7 +86,7 @@ public record ValidatorConfig(
                 : roundIntervalMillis;
     }
 
-    private static HighLoadTuning readHighLoadTuning(ConfigFile config) {
+    private static HighLoadTuning readHighLoadTuning(ConfigFile config, int validatorCount) {
         HighLoadTuning defaults = HighLoadTuning.DEFAULTS;
         return new HighLoadTuning(
                 config.getLong("high_load_threshold_per_second", defaults.thresholdPerSecond(), 1, 1L << 40),
@@ -92,7 +98,12 @@ public record ValidatorConfig(
                         "high_load_round_interval_millis",
                         defaults.roundIntervalMillis(),
                         0,
-                        MAX_ROUND_INTERVAL_MILLIS));
+                        MAX_ROUND_INTERVAL_MILLIS),
+                config.getLong(
+                        "warm_up_millis",
+                        validatorCount < MIN_WARM_UP_VALIDATOR_COUNT ? 0 : DEFAULT_WARM_UP_MILLIS,
+                        0,
+                        MAX_WARM_UP_MILLIS));
     }
 
     private static CoreTuning readTuning(ConfigFile config) {

@@ -29,8 +29,8 @@ final class HeapPreToucher {
     /** One huge page. A call holds the process's memory map lock, so it must be short. */
     private static final long CHUNK_BYTES = 2 << 20;
 
-    /** The first pass takes up to 2 s of CPU time, which a cold validator needs for its gateways' backlog. */
-    private static final Duration START_DELAY = Duration.ofSeconds(10);
+    /** The first pass takes up to 2 s of CPU time, which a cold validator needs for its first handshakes. */
+    private static final Duration START_DELAY = Duration.ofSeconds(3);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int MADV_POPULATE_WRITE = 23;
@@ -95,6 +95,7 @@ final class HeapPreToucher {
     private static void followHeapUsage() {
         try {
             Thread.sleep(START_DELAY);
+            IdleScheduling.applyIfEnabled(Thread.currentThread().getName());
             HeapPreToucher toucher = createForThisJvm();
             if (toucher == null) {
                 return;

@@ -1,10 +1,12 @@
 package org.nauset.validator.runtime;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
@@ -13,35 +15,38 @@ import java.util.List;
 import org.nauset.storage.disk.LinuxFunctions;
 
 /**
- * Lowers the priority of the optimizing compiler alone. The JVM's own option also applies to the first compiler, without
- * which a cold validator on a saturated host stays in the interpreter (journal/startup.md). Linux only.
+ * Moves threads to Linux's SCHED_IDLE policy. At nice 19 the optimizing compiler still took 0.7 of 4 saturated cores. The
+ * JVM's own option would also apply to the first compiler, without which code stays in the interpreter (journal/startup.md).
  */
-final class CompilerPriority {
-    static final String THREAD_NAME_PREFIX = "C2 Compiler";
+final class IdleScheduling {
+    static final String COMPILER_THREAD_NAME = "C2 Compiler";
 
-    /** validator.options sets it. 0 leaves the priority as it is. */
-    private static final String NICE_PROPERTY = "nauset.optimizingCompilerNice";
+    /** validator.options sets it. */
+    private static final String PROPERTY = "nauset.idleScheduling";
 
-    private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_IDLE = 5;
 
-    private CompilerPriority() {}
+    private IdleScheduling() {}
 
-    static void applyConfiguredValue() {
-        int niceValue = Integer.getInteger(NICE_PROPERTY, 0);
-        if (niceValue != 0 && LinuxFunctions.IS_AVAILABLE) {
-            setNiceValue(THREAD_NAME_PREFIX, niceValue);
+    static void applyToOptimizingCompiler() {
+        applyIfEnabled(COMPILER_THREAD_NAME);
+    }
+
+    static void applyIfEnabled(String threadNamePrefix) {
+        if (Boolean.getBoolean(PROPERTY) && LinuxFunctions.IS_AVAILABLE) {
+            applyPolicy(threadNamePrefix);
         }
     }
 
     /** Error codes are ignored, because only latency depends on the call. */
-    static void setNiceValue(String threadNamePrefix, int niceValue) {
-        MethodHandle setPriority =
-                LinuxFunctions.findFunction("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+    static void applyPolicy(String threadNamePrefix) {
+        MethodHandle setScheduler = LinuxFunctions.findFunction(
+                "sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
         for (int threadId : findThreadIds(threadNamePrefix)) {
-            try {
-                setPriority.invokeExact(PRIO_PROCESS, threadId, niceValue);
+            try (Arena arena = Arena.ofConfined()) {
+                setScheduler.invokeExact(threadId, SCHED_IDLE, arena.allocateFrom(JAVA_INT, 0));
             } catch (Throwable failure) {
-                throw new IllegalStateException("cannot call setpriority for threadId=" + threadId, failure);
+                throw new IllegalStateException("cannot call sched_setscheduler for threadId=" + threadId, failure);
             }
         }
     }

@@ -12,31 +12,29 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
-class CompilerPriorityTest {
+class IdleSchedulingTest {
     @Test
     void changesOnlyTheNamedThread() throws Exception {
-        int ownNiceValue = readOwnNiceValue();
+        int ownPolicy = readOwnPolicy();
         try (ExecutorService executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("priority-test").factory())) {
-            assertThat(executor.submit(CompilerPriorityTest::readOwnNiceValue).get())
-                    .isEqualTo(ownNiceValue);
+            assertThat(executor.submit(IdleSchedulingTest::readOwnPolicy).get()).isEqualTo(ownPolicy);
 
-            CompilerPriority.setNiceValue("priority-test", 19);
+            IdleScheduling.applyPolicy("priority-test");
 
-            assertThat(executor.submit(CompilerPriorityTest::readOwnNiceValue).get())
-                    .isEqualTo(19);
-            assertThat(readOwnNiceValue()).isEqualTo(ownNiceValue);
+            assertThat(executor.submit(IdleSchedulingTest::readOwnPolicy).get()).isEqualTo(5);
+            assertThat(readOwnPolicy()).isEqualTo(ownPolicy);
         }
     }
 
     @Test
     void findsTheOptimizingCompiler() {
-        assertThat(CompilerPriority.findThreadIds(CompilerPriority.THREAD_NAME_PREFIX))
+        assertThat(IdleScheduling.findThreadIds(IdleScheduling.COMPILER_THREAD_NAME))
                 .isNotEmpty();
     }
 
-    private static int readOwnNiceValue() throws IOException {
+    private static int readOwnPolicy() throws IOException {
         String status = Files.readString(Path.of("/proc/thread-self/stat"));
-        return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[17]);
+        return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[39]);
     }
 }

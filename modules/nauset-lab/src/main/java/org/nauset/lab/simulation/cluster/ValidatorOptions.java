@@ -41,7 +41,8 @@ public record ValidatorOptions(
                         roundIntervalMillis * random.drawOneOf(1, 1, 1, 1, 2),
                         roundIntervalMillis * random.drawOneOf(2, 5, 10))
                 .withTuning(tuning)
-                .withHighLoad(validatorIndex % 2 == 0 ? HighLoadTuning.DEFAULTS : new HighLoadTuning(20, 100, 50, 60));
+                .withHighLoad(
+                        validatorIndex % 2 == 0 ? HighLoadTuning.DEFAULTS : new HighLoadTuning(20, 100, 50, 60, 0));
         StoreSettings storeSettings = StoreSettings.createDefaults(genesis, validatorIndex)
                 .withSegmentBytes(random.drawOneOf(4 << 10, 32 << 10, 256 << 10, 128 << 20))
                 .withBlockCacheBytes(random.drawOneOf(0, 16 << 10, 64 << 20))

@@ -89,7 +89,9 @@ final class ClusterTiming {
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
         double factor = 1.2 + load * (hasBacklogReport(receiptMillis) ? 0.8 : 0.3);
         double minMillis = isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
-        return (long) Math.max(minMillis, Math.min(boundMillis * (1 + load), factor * latencyMillis + 200));
+        // The backlog of a disruption fills blocks only briefly.
+        double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
+        return (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200));
     }
 
     long getLatencyMillis() {

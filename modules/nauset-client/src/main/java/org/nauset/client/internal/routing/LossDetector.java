@@ -68,7 +68,7 @@ final class LossDetector {
         }
         // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.
         long timeoutMillis = timing.getTimeoutMillis() / (link.isOnTrial && !isOrdered ? 2 : 1);
-        if (!isOrdered && selector.hasLostSearch(oldest)) {
+        if (!isOrdered && isProbablyLost(oldest)) {
             timeoutMillis = Math.min(timeoutMillis, ClusterTiming.MIN_TIMEOUT_MILLIS);
         }
         return Math.min(
@@ -128,9 +128,11 @@ final class LossDetector {
         BlockHeader header = receipt.checkpoint().header();
         long blockMillis = timing.estimateSendMillis(header, nowMillis);
         long sentMillis = findIncludedSentMillis(envelope, blockMillis);
+        // Irregular blocks do not show which copy they include, and a wrong guess would make a censor the primary.
+        boolean isAmbiguous = !isOrdered && envelope.copies.size() > 1 && timing.isRecovering(nowMillis);
         for (EnvelopeCopy copy : envelope.copies) {
             Link link = copy.link;
-            if (copy.sentMillis == sentMillis) {
+            if (copy.sentMillis == sentMillis && (!isAmbiguous || link.isOnTrial)) {
                 link.includedSentMillis = Math.max(link.includedSentMillis, sentMillis);
                 link.progressMillis = Math.min(nowMillis, blockMillis + timing.getLatencyMillis());
                 if (link.proofOrdinal < 0) {
@@ -213,9 +215,20 @@ final class LossDetector {
                 && nowMillis - copy.sentMillis < 2 * timeoutMillis;
     }
 
+    /** Such a copy does not wait for a timeout that slow blocks have inflated. */
+    private boolean isProbablyLost(EnvelopeCopy copy) {
+        boolean isOvertaken = includedSentMillis - copy.sentMillis
+                >= ClusterTiming.MIN_TIMEOUT_MILLIS + copy.link.getRoundTripMillis() / 2;
+        boolean isLinkSilent = timing.getReceiptMillis() - copy.link.progressMillis > ClusterTiming.MIN_TIMEOUT_MILLIS;
+        return selector.hasLostSearch(copy)
+                || (isOvertaken
+                        && isLinkSilent
+                        && (!timing.isClusterFull() || timing.isRecovering(timing.getReceiptMillis())));
+    }
+
     private boolean hasEvidenceOfLoss(EnvelopeCopy copy) {
         return copy.link.isOnTrial
-                || selector.hasLostSearch(copy)
+                || isProbablyLost(copy)
                 || includedSentMillis - copy.sentMillis >= timing.getTimeoutMillis() / 2;
     }
 

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -108,9 +109,7 @@ public final class JsonDocuments {
     }
 
     private static String describeFailure(JsonProcessingException failure) {
-        String reason = failure.getCause() instanceof RuntimeException cause
-                ? cause.getMessage()
-                : failure.getOriginalMessage();
+        String reason = describeReason(failure);
         if (failure instanceof JsonMappingException mappingFailure
                 && !mappingFailure.getPath().isEmpty()) {
             StringBuilder path = new StringBuilder();
@@ -126,6 +125,23 @@ public final class JsonDocuments {
         int lineNumber =
                 failure.getLocation() == null ? 1 : failure.getLocation().getLineNr();
         return "invalid JSON: " + reason + (lineNumber > 1 ? " (at line " + lineNumber + ")" : "");
+    }
+
+    /** Jackson's messages for these cases name its own classes and settings. */
+    private static String describeReason(JsonProcessingException failure) {
+        if (failure.getCause() instanceof RuntimeException cause) {
+            return String.valueOf(cause.getMessage());
+        }
+        String message = failure.getOriginalMessage();
+        if (message.startsWith("Unexpected end-of-input")) {
+            return "the text ends inside a value";
+        } else if (message.startsWith("Missing creator property")) {
+            return "it is missing, so the document is incomplete or of another kind";
+        } else if (failure instanceof MismatchedInputException mismatch
+                && (mismatch.getTargetType() == int.class || mismatch.getTargetType() == long.class)) {
+            return "expected an integer";
+        }
+        return message;
     }
 
     /** Jackson's WRITE_ENUMS_TO_LOWERCASE uses the default locale, in which "I" need not become "i". */

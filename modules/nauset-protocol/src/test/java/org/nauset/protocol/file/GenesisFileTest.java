@@ -39,9 +39,9 @@ class GenesisFileTest {
             value = {
                 "\"format_version\" : 1 | \"format_version\" : 2              | format_version=2",
                 "\"gc_depth\" : 100     | \"gc_depth\" : 1                    | gc_depth=1",
-                "\"gc_depth\" : 100     | \"gc_depth\" : 100.5                | gc_depth",
+                "\"gc_depth\" : 100     | \"gc_depth\" : 100.5                | gc_depth: expected an integer",
                 "\"gc_depth\" : 100     | \"gc_depth\" : null                 | gc_depth",
-                "\"gc_depth\" : 100,    | ''                                  | gc_depth",
+                "\"gc_depth\" : 100,    | ''                                  | gc_depth: it is missing",
                 "\"gc_depth\" : 100     | \"gc_depth\" : 100, \"gc_depth\": 9 | gc_depth",
                 "\"gc_depth\" : 100     | \"gc_depth\" : 100, \"color\": 9    | unknown field .parameters.color",
                 "\"member_index\" : 2   | \"member_index\" : 4                | member=4",
@@ -53,6 +53,13 @@ class GenesisFileTest {
         assertThatThrownBy(() -> GenesisFile.read(file))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void namesATruncatedFile() throws IOException {
+        Files.writeString(file, "{");
+        assertThatThrownBy(() -> GenesisFile.read(file))
+                .hasMessageEndingWith("invalid JSON: the text ends inside a value");
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Committee;
@@ -68,7 +69,8 @@ final class StatusTable {
                         && status.getPhase() == ValidatorStatus.Phase.ACTIVE
                         && !hasStoppedSigning(status)
                         && !NON_VOTING_ROLES.contains(status.getRole())
-                        && !isMuted(committee, index, reports))
+                        && !isMuted(committee, index, reports)
+                        && !isBehind(committee, status, reports))
                 .count();
         List<String> lines = new ArrayList<>();
         lines.add("%s of %s validators are active; a quorum is %s%s%s"
@@ -98,14 +100,15 @@ final class StatusTable {
                 Objects.requireNonNull(epochs.findMember(index, committee.epoch()))
                         .name(),
                 report,
-                isMuted(committee, index, reports))));
+                status -> formatPhase(committee, index, status, reports))));
         // Names and error messages come from other members, and must not control the terminal.
         return lines.stream()
                 .map(line -> line.replaceAll("\\p{Cc}", " ").stripTrailing())
                 .toList();
     }
 
-    private static String formatRow(int index, String name, StatusReport report, boolean isMuted) {
+    private static String formatRow(
+            int index, String name, StatusReport report, Function<ValidatorStatus, String> phaseFormatter) {
         return switch (report) {
             case StatusReport.Failure(String error) ->
                 String.format(Locale.ROOT, "%3d %-16.16s %-11s %.160s", index, name, "no answer", error);
@@ -115,7 +118,7 @@ final class StatusTable {
                 yield ROW_FORMAT.formatted(
                         index,
                         name,
-                        isMuted ? "muted" : status.getPhase().name().toLowerCase(Locale.ROOT),
+                        phaseFormatter.apply(status),
                         status.getLastSignedRound(),
                         status.getCertifiedHeight(),
                         status.getNextPosition(),
@@ -129,6 +132,25 @@ final class StatusTable {
                         String.join("; ", notes));
             }
         };
+    }
+
+    private static String formatPhase(
+            Committee committee, int index, ValidatorStatus status, Map<Integer, StatusReport> reports) {
+        if (isMuted(committee, index, reports)) {
+            return "muted";
+        }
+        return status.getPhase() == ValidatorStatus.Phase.ACTIVE && isBehind(committee, status, reports)
+                ? "behind"
+                : status.getPhase().name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A validator that is cut off from its peers does not know that they have advanced. Up to f reports may be false. */
+    private static boolean isBehind(Committee committee, ValidatorStatus status, Map<Integer, StatusReport> reports) {
+        long aheadCount = reports.values().stream()
+                .filter(report -> report instanceof StatusReport.Answer(ValidatorStatus other)
+                        && other.getCertifiedHeight() - status.getCertifiedHeight() > MAX_SIGNING_LAG_ROUNDS)
+                .count();
+        return status.getEpoch() < committee.epoch() || aheadCount > committee.getFaultBound();
     }
 
     /** A muted validator may not know it, and f validators may accuse one falsely. */

@@ -7,6 +7,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.SampleChange;
+import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.grpc.HeightRange;
@@ -41,6 +45,31 @@ class StatusTableTest {
         assertThat(lines.get(2)).contains("catching_up").endsWith("  catch-up at height 120 of 900");
         assertThat(lines.get(3)).endsWith("  backfill from height 40, 7 blocks left; muted [3]");
         assertThat(lines.get(4)).endsWith("refused [2J here");
+    }
+
+    @Test
+    void countsNoValidatorAsActiveThatIsBehindInHeightOrEpoch() {
+        StartRecord start =
+                new StartRecord(Proposal.createActivation(SampleChange.EPOCH.committee(), 0, 2), Signatures.NONE);
+        EpochChain epochs =
+                EpochChain.create(SampleChange.CLUSTER.genesis()).appendTrusted(SampleChange.createProof(start, 495));
+        // The first two heights may be lies.
+        List<Integer> heights = List.of(9000, 9000, 500, 500, 400, 399, 490);
+        Map<Integer, StatusReport> reports = new TreeMap<>();
+        for (int index = 0; index < heights.size(); index++) {
+            reports.put(
+                    index,
+                    new StatusReport.Answer(ValidatorStatus.newBuilder()
+                            .setPhase(ValidatorStatus.Phase.ACTIVE)
+                            .setCertifiedHeight(heights.get(index))
+                            .setEpoch(index == 6 ? 0 : 1)
+                            .build()));
+        }
+
+        List<String> lines = StatusTable.formatTable(false, epochs, reports);
+
+        assertThat(lines.get(0)).startsWith("5 of 7 validators are active");
+        assertThat(lines.subList(7, 9)).allMatch(line -> line.contains(" behind "));
     }
 
     @Test

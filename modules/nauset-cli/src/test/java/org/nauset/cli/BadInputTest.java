@@ -94,6 +94,43 @@ class BadInputTest {
                 .assertFailure("UNAVAILABLE");
     }
 
+    @Test
+    void waitsForAnEpochThroughAnOutage() throws Exception {
+        runCommand(
+                        "reconfigure",
+                        "status",
+                        "--config",
+                        layout.getReaderConfigFile(),
+                        "--wait-for-epoch=1",
+                        "--timeout-seconds=1")
+                .assertFailure(
+                        "the epoch is unknown after timeout_seconds=1: 0 validators have reported", "UNAVAILABLE");
+    }
+
+    @Test
+    void announcesOnlyTheMembersOwnKeyAsItsCurrentKey() throws Exception {
+        Path configFile = layout.getValidatorConfigFile(0);
+        runCommand("validator", "join", "--config", configFile)
+                .assertFailure("index=0 belongs to member-0", "next_member_index=4");
+        runCommand(
+                        "validator",
+                        "join",
+                        "--config",
+                        configFile,
+                        "--member-key",
+                        layout.directory().resolve("gateways/0.key"))
+                .assertFailure("0.key is not the member key of member-0 in epoch=0");
+        assertThat(configFile.resolveSibling("announcement.json")).doesNotExist();
+        runCommand(
+                        "validator",
+                        "join",
+                        "--config",
+                        configFile,
+                        "--member-key",
+                        layout.directory().resolve("members/0/member.key"))
+                .assertSuccess();
+    }
+
     private CommandResult runCommand(Object... arguments) throws Exception {
         return CommandResult.runCommand(directory, "", arguments);
     }

@@ -67,7 +67,8 @@ class ReconfigureProcessTest {
                 .assertSuccess();
         submitPayment("client/gateway.toml");
         runCommand("submit --config=$D/gateways/3.toml").assertFailure("revoked");
-        runCommand("reconfigure cancel --config=$D/members/1/member.toml").assertFailure("no 2 validators");
+        runCommand("reconfigure cancel --config=$D/members/1/member.toml")
+                .assertFailure("0 validators have reported their state", "NOT_ENROLLED");
         assertThat(runCommand("status --config=$D/reader.toml").parseLines())
                 .extracting(line -> line.get("validator_index").asInt())
                 .containsExactly(0, 1, 2, 4);

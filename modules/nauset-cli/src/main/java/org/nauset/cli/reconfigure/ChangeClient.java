@@ -1,9 +1,11 @@
 package org.nauset.cli.reconfigure;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +55,12 @@ public final class ChangeClient implements AutoCloseable {
             Optional<ClusterView> view = ClusterView.findAgreement(epochs, replies.values, replies.errors);
             if (view.isPresent()) {
                 return view.get();
-            } else if (queryCount >= MAX_QUERY_COUNT || replies.values.size() <= committee.getFaultBound()) {
+            } else if (replies.values.size() <= committee.getFaultBound()) {
+                throw createFailure(
+                        "%s validators have reported their state; expected at least %s"
+                                .formatted(replies.values.size(), committee.getFaultBound() + 1),
+                        replies);
+            } else if (queryCount >= MAX_QUERY_COUNT) {
                 throw createFailure(
                         "no %s validators report the same state of epoch=%s"
                                 .formatted(committee.getFaultBound() + 1, committee.epoch()),
@@ -61,6 +68,40 @@ public final class ChangeClient implements AutoCloseable {
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
+    }
+
+    /**
+     * Repeats {@link #queryCluster}, also through an outage, until epoch has started or timeout has passed.
+     *
+     * @return the last view, which is of an earlier epoch after a timeout
+     * @throws CommandException if the last query fails
+     */
+    ClusterView waitForEpoch(int epoch, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            boolean isLastQuery = System.nanoTime() - deadlineNanos >= 0;
+            try {
+                ClusterView view = queryCluster();
+                if (isLastQuery || view.getEpoch().getNumber() >= epoch) {
+                    return view;
+                }
+            } catch (CommandException exception) {
+                if (isLastQuery) {
+                    throw new CommandException("the epoch is unknown after timeout_seconds=%s: %s"
+                            .formatted(timeout.toSeconds(), exception.getMessage()));
+                }
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    /** The indexes of the members whose validators answer as release 0.1.0, which reports no software version. */
+    Set<Integer> findOutdatedMembers(ClusterView view) {
+        Replies<Boolean> replies = callValidators(
+                view.getCommittee(),
+                memberIndex -> view.errors().containsKey(memberIndex)
+                        && client.getStatus(memberIndex).getSoftwareVersion().isEmpty());
+        return Maps.filterValues(replies.values, Boolean::booleanValue).keySet();
     }
 
     /**

@@ -2,6 +2,7 @@ package org.nauset.cli.reconfigure;
 
 import java.math.BigInteger;
 import java.util.Map;
+import org.nauset.cli.CommandException;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
@@ -13,11 +14,20 @@ final class ParameterFields {
         return JsonDocuments.parseFields(JsonDocuments.formatDocument(parameters, false));
     }
 
-    /** @throws IllegalArgumentException if a name is unknown or a value is invalid */
+    /** @throws CommandException if a name is unknown or a value is invalid */
     static ProtocolParameters replaceFields(ProtocolParameters parameters, Map<String, String> replacements) {
         Map<String, Object> fields = listFields(parameters);
-        replacements.forEach((name, text) -> fields.put(
-                name, fields.get(name) instanceof Number && text.matches("-?\\d+") ? new BigInteger(text) : text));
-        return JsonDocuments.parseDocument(JsonDocuments.formatDocument(fields, false), ProtocolParameters.class);
+        replacements.forEach((name, text) -> {
+            if (!fields.containsKey(name)) {
+                throw new CommandException("--set: name=" + name + "; expected one of " + fields.keySet());
+            }
+            fields.put(
+                    name, fields.get(name) instanceof Number && text.matches("-?\\d+") ? new BigInteger(text) : text);
+        });
+        try {
+            return JsonDocuments.parseDocument(JsonDocuments.formatDocument(fields, false), ProtocolParameters.class);
+        } catch (IllegalArgumentException exception) {
+            throw new CommandException("--set: " + exception.getMessage(), exception);
+        }
     }
 }

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
@@ -60,6 +61,19 @@ final class ProposalReview {
         }
     }
 
+    /** @param outdatedMembers the indexes of the members whose validators run release 0.1.0 */
+    void checkReleases(Set<Integer> outdatedMembers) {
+        List<String> names = next.listRecipients().stream()
+                .filter(member -> outdatedMembers.contains(member.memberIndex()))
+                .map(Member::name)
+                .toList();
+        if (!names.isEmpty()) {
+            throw new CommandException(
+                    "the validators of " + names
+                            + " run release 0.1.0, which stops at the first change. Upgrade them, or propose with --absent or --remove");
+        }
+    }
+
     /** One line per difference, then the margins. Call {@link #checkProposal} first. */
     List<String> describeProposal() {
         List<String> lines = new ArrayList<>();
@@ -103,6 +117,16 @@ final class ProposalReview {
                         .count()
                 > 1) {
             throw new CommandException("name=" + member.name() + " occurs twice");
+        }
+        for (Member other : next.members()) {
+            for (String address : List.of(member.peerAddress(), member.clientAddress())) {
+                if (other.memberIndex() != member.memberIndex()
+                        && (address.equalsIgnoreCase(other.peerAddress())
+                                || address.equalsIgnoreCase(other.clientAddress()))) {
+                    throw new CommandException("%s announces address=%s, which belongs to %s"
+                            .formatted(formatMember(member), address, formatMember(other)));
+                }
+            }
         }
         for (Bytes key : member.listPublicKeys()) {
             boolean wasUsed = epochs.getEpochs().stream()

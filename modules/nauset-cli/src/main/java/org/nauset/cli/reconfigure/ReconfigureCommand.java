@@ -2,10 +2,9 @@ package org.nauset.cli.reconfigure;
 
 import static org.nauset.cli.StandardOutput.printLine;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +47,10 @@ public final class ReconfigureCommand {
                 description = "Accepts more absent members than half of the fault bound.")
         boolean allowsManyAbsent;
 
-        void reviewProposal(ClusterView view, ApprovalFile proposal) {
+        void reviewProposal(ChangeClient client, ClusterView view, ApprovalFile proposal) {
             ProposalReview review = new ProposalReview(view.epochs(), proposal);
             review.checkProposal(allowsManyAbsent);
+            review.checkReleases(client.findOutdatedMembers(view));
             review.describeProposal().forEach(System.err::println);
         }
     }
@@ -73,7 +73,7 @@ public final class ReconfigureCommand {
             }
             ApprovalFile proposal =
                     changes.createProposal(view.getEpoch(), view.state().counter());
-            options.reviewProposal(view, proposal);
+            options.reviewProposal(client, view, proposal);
             proposal.write(outputFile);
             printProposalLine(proposal.record());
             System.err.printf(
@@ -98,7 +98,7 @@ public final class ReconfigureCommand {
                 System.err.println("A quorum has already approved this proposal.");
                 return;
             }
-            options.reviewProposal(view, proposal);
+            options.reviewProposal(client, view, proposal);
             if (isDryRun) {
                 printProposalLine(proposal.record());
             } else {
@@ -144,15 +144,10 @@ public final class ReconfigureCommand {
                             paramLabel = "S",
                             description = "The limit of that wait. Default: 120.")
                     int timeoutSeconds) {
-        long deadlineNanos = System.nanoTime()
-                + TimeUnit.SECONDS.toNanos(
-                        MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+        Duration timeout = Duration.ofSeconds(
+                MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
         useClient(configOption, (client, _) -> {
-            ClusterView view = client.queryCluster();
-            while (view.getEpoch().getNumber() < expectedEpoch && System.nanoTime() - deadlineNanos < 0) {
-                Uninterruptibles.sleepUninterruptibly(ChangeClient.POLL_INTERVAL);
-                view = client.queryCluster();
-            }
+            ClusterView view = expectedEpoch > 0 ? client.waitForEpoch(expectedEpoch, timeout) : client.queryCluster();
             printLine(StatusLine.create(view));
             if (view.getEpoch().getNumber() < expectedEpoch) {
                 throw new CommandException(
@@ -201,7 +196,7 @@ public final class ReconfigureCommand {
                 view, record.addSignature(view.getEpoch().getSigningContext(), memberIndex, credentials.getKey()));
         printLine(StatusLine.ApprovalLine.create(view, sent.computeStatementDigest(), sent.signatures()));
         System.err.printf(
-                "%s members have approved; it takes %s. Follow it with: nauset reconfigure status%n",
+                "The validators hold at least %s of the %s approvals that it takes. Follow it with: nauset reconfigure status%n",
                 sent.signatures().getCount(), view.getCommittee().getQuorumSize());
     }
 

@@ -93,7 +93,7 @@ final class JoinCommand implements Runnable {
     @Nullable
     String clientAddress;
 
-    @Option(names = "--member-key", paramLabel = "FILE", description = "The member key to announce.")
+    @Option(names = "--member-key", paramLabel = "FILE", description = "The current member key.")
     @Nullable
     Path memberKeyFile;
 
@@ -144,7 +144,7 @@ final class JoinCommand implements Runnable {
         if (current == null && memberKeyFile == null && newMemberKeyFile == null) {
             newMemberKeyFile = newDirectory.resolve("member.key");
         }
-        Path keyFile = prepareMemberKeyFile();
+        Path keyFile = prepareMemberKeyFile(epochs, current);
         Announcement announcement =
                 ValidatorJoin.createValidator(newDirectory, genesis, epochs, profile, readKey(keyFile), settings);
         Path copiedGenesisFile = newDirectory.resolve("genesis.json");
@@ -159,7 +159,7 @@ final class JoinCommand implements Runnable {
         EpochChain epochs = EpochsOption.readKeyDirectory(keyDirectory, config.genesis());
         Member current = findCurrentMember(epochs, config.validatorIndex());
         MemberProfile profile = createProfile(config.validatorIndex(), current);
-        SigningKey memberKey = readKey(prepareMemberKeyFile());
+        SigningKey memberKey = readKey(prepareMemberKeyFile(epochs, current));
         SigningKey validatorKey =
                 keepsValidatorKey ? findCurrentKey(config, current) : ValidatorJoin.addReplacementKey(keyDirectory);
         return profile.signAnnouncement(epochs, validatorKey, memberKey);
@@ -210,11 +210,22 @@ final class JoinCommand implements Runnable {
                 : currentValue.orElseThrow(() -> new CommandException("a new member needs " + optionName));
     }
 
-    private Path prepareMemberKeyFile() {
+    private Path prepareMemberKeyFile(EpochChain epochs, @Nullable Member current) {
+        Committee committee = epochs.getNewest().committee();
         if (memberKeyFile != null) {
+            if (current != null
+                    && !Bytes.wrap(readKey(memberKeyFile).getPublicKey()).equals(current.memberPublicKey())) {
+                throw new CommandException(
+                        "%s is not the member key of %s in epoch=%s; to replace that key, use --new-member-key"
+                                .formatted(memberKeyFile, current.name(), committee.epoch()));
+            }
             return memberKeyFile;
         } else if (newMemberKeyFile == null) {
-            throw new CommandException("an existing member needs --member-key or --new-member-key");
+            throw new CommandException("expected --member-key or --new-member-key"
+                    + (current == null
+                            ? ""
+                            : ", because index=%s belongs to %s; a new member needs at least next_member_index=%s"
+                                    .formatted(current.memberIndex(), current.name(), committee.nextMemberIndex())));
         }
         KeyFiles.generateSeedFile(newMemberKeyFile, new SecureRandom());
         return newMemberKeyFile;

@@ -8,6 +8,7 @@ import static org.nauset.protocol.control.SampleChange.createKey;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,30 @@ class ProposalReviewTest {
     }
 
     @Test
+    void refusesAnotherMembersAddress() {
+        Proposal proposal = new ProposalBuilder(EPOCH.committee(), 0)
+                .putMember(SampleChange.createMember(7))
+                .build();
+        epochs = epochs.appendTrusted(SampleChange.createProof(new StartRecord(proposal, Signatures.NONE), 9));
+        Announcement announced = announceMember(8, "bank", "localhost:2");
+        assertThatThrownBy(() -> checkProposal(announced.member(), announced))
+                .hasMessage("member 8 (bank) announces address=localhost:2, which belongs to member 7 (bank-7)");
+    }
+
+    @Test
+    void refusesAnOutdatedValidatorUnlessItIsAbsentOrRemoved() {
+        Proposal proposal = new ProposalBuilder(EPOCH.committee(), 0)
+                .removeMember(5)
+                .setAbsentMembers(List.of(6))
+                .build();
+        ProposalReview review = new ProposalReview(
+                epochs, new ApprovalFile(EPOCH.clusterId(), new StartRecord(proposal, Signatures.NONE), List.of()));
+        assertThatCode(() -> review.checkReleases(Set.of(5, 6))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> review.checkReleases(Set.of(4, 5, 6)))
+                .hasMessageStartingWith("the validators of [member-4] run release 0.1.0");
+    }
+
+    @Test
     void refusesTheReplayedAnnouncementOfAReplacedKey() {
         Announcement replayed = announceMember(6, "member-6", "a:1");
         for (Member member : List.of(replayed.member(), EPOCH.committee().findMember(6))) {
@@ -62,9 +87,9 @@ class ProposalReviewTest {
                         .fixedVotes())
                 .isEqualTo("10");
         assertThatThrownBy(() -> ParameterFields.replaceFields(parameters, Map.of("color", "1")))
-                .hasMessageContaining("color");
+                .hasMessageStartingWith("--set: name=color; expected one of [max_payload_bytes, ");
         assertThatThrownBy(() -> ParameterFields.replaceFields(parameters, Map.of("sequence_window", "x")))
-                .hasMessageContaining("sequence_window");
+                .hasMessage("--set: invalid field .sequence_window: expected an integer");
     }
 
     private Announcement announceMember(int index, String name, String peerAddress) {

@@ -2,12 +2,14 @@ package org.nauset.cli;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.protocol.crypto.NativeKeyDecoder;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.validator.config.DirectorySecretStore;
 import picocli.CommandLine.Option;
 
@@ -27,6 +29,12 @@ public final class EpochsOption {
             return EpochChain.create(genesis);
         }
         return Files.isDirectory(path) ? readKeyDirectory(path, genesis) : EpochProofFile.read(path, genesis);
+    }
+
+    /** Like {@link MemberProfile#findMemberIndex(List, String)}, for members that are known only from {@link #readEpochs}. */
+    public static int findMemberIndex(List<Member> members, String nameOrIndex) {
+        return MemberProfile.findMemberIndex(
+                members, nameOrIndex, ". An added member needs --epochs with a file that was exported after it joined");
     }
 
     /** The proofs that a validator has stored. A missing directory has none. */

@@ -52,12 +52,17 @@ public record MemberProfile(int memberIndex, String name, NetworkAddress peerAdd
 
     /** Returns the index of the member with this name, or else with this index. */
     public static int findMemberIndex(List<Member> members, String nameOrIndex) {
+        return findMemberIndex(members, nameOrIndex, "");
+    }
+
+    static int findMemberIndex(List<Member> members, String nameOrIndex, String errorSuffix) {
         return Stream.concat(
                         members.stream().filter(member -> member.name().equals(nameOrIndex)),
                         members.stream().filter(member -> nameOrIndex.equals(Integer.toString(member.memberIndex()))))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("member=" + nameOrIndex + "; expected one of "
-                        + members.stream().map(Member::name).collect(Collectors.joining(", "))))
+                        + members.stream().map(Member::name).distinct().collect(Collectors.joining(", "))
+                        + errorSuffix))
                 .memberIndex();
     }
 

@@ -30,6 +30,8 @@ class OfflineExportTest {
         assertThat(exportPositions("--from-time=1970-01-01T01:00:00.005+01:00", "--to-time=1970-01-01T00:00:00.008Z"))
                 .containsExactly(4, 5, 6);
         assertThat(exportPositions("--member=1")).isEmpty();
+        assertThat(exportPositions("--member=member-0")).hasSize(12);
+        runExport("--member=9").assertFailure("member=9; expected one of member-0, ", "--epochs");
         runExport("--to=13").assertFailure("to=13");
         runExport("--to-time=1970-01-01T00:00:00.0121Z").assertFailure("the stored blocks end before");
         runExport("--to-time=1970-01-01T00:00:00").assertFailure("with an offset");

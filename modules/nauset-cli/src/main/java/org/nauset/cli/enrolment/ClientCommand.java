@@ -7,7 +7,6 @@ import java.util.List;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.EpochsOption;
 import org.nauset.cli.KeyFiles;
-import org.nauset.cli.MemberProfile;
 import org.nauset.cli.StandardOutput;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -55,7 +54,7 @@ public final class ClientCommand {
         Genesis genesis = GenesisFile.read(sourceGenesisFile);
         EpochChain epochs = epochsOption.readEpochs(genesis);
         int memberIndex =
-                MemberProfile.findMemberIndex(epochs.getNewest().committee().members(), memberName);
+                EpochsOption.findMemberIndex(epochs.getNewest().committee().members(), memberName);
         Path keyFile = directory.resolve(roleName + ".key");
         Path configFile = directory.resolve(roleName + ".toml");
         Path identityFile = directory.resolve("identity.json");

@@ -10,12 +10,15 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.EpochsOption;
+import org.nauset.cli.MemberProfile;
 import org.nauset.cli.ProgressReporter;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.client.EntryLine;
 import org.nauset.cli.client.TimeConverter;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.HistoryClient;
@@ -25,10 +28,13 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.JsonDocuments;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -85,11 +91,15 @@ public final class ExportCommand implements Runnable {
 
     @Option(
             names = "--member",
-            paramLabel = "I",
-            description = "Prints only the entries of the member with this index.")
+            paramLabel = "MEMBER",
+            description = "Prints only the entries of the member with this name or index.")
     @Nullable
-    Integer memberIndex;
+    String member;
 
+    @Mixin
+    EpochsOption epochsOption;
+
+    private @Nullable Integer memberIndex;
     private long nextPosition;
     private long lineCount;
 
@@ -98,23 +108,36 @@ public final class ExportCommand implements Runnable {
         if ((fromPosition != null && fromTime != null) || (toPosition != null && toTime != null)) {
             throw new CommandException("expected either a position or a time for each end of the range");
         }
-        if (memberIndex != null) {
-            MalformedException.checkRange("member", memberIndex, 0, Member.MAX_MEMBER_COUNT - 1L);
-        }
         if (configFile != null && genesisFile == null && directories.isEmpty()) {
             ClientConfig config = ClientConfig.read(configFile);
             try (ClientContext context = ClientContext.open(config)) {
                 Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.READER);
                 credentials.checkRole(CallerRole.READER);
+                if (member != null) {
+                    try (ClusterClient client = new ClusterClient(context, credentials)) {
+                        memberIndex = MemberProfile.findMemberIndex(listAllMembers(client.fetchEpochs()), member);
+                    }
+                }
                 try (HistoryClient history = new HistoryClient(context, credentials)) {
                     exportEntries(new ClusterSource(context, credentials, history));
                 }
             }
         } else if (configFile == null && genesisFile != null && !directories.isEmpty()) {
-            exportEntries(new StoredSource(GenesisFile.read(genesisFile), directories));
+            Genesis genesis = GenesisFile.read(genesisFile);
+            if (member != null) {
+                memberIndex = EpochsOption.findMemberIndex(listAllMembers(epochsOption.readEpochs(genesis)), member);
+            }
+            exportEntries(new StoredSource(genesis, directories));
         } else {
             throw new CommandException("expected either --config, or --genesis and a directory");
         }
+    }
+
+    /** Includes removed members, whose entries stay in the order. The newest epoch's come first. */
+    private static List<Member> listAllMembers(EpochChain epochs) {
+        return epochs.getEpochs().reversed().stream()
+                .flatMap(epoch -> epoch.committee().members().stream())
+                .toList();
     }
 
     private void exportEntries(ExportSource source) {

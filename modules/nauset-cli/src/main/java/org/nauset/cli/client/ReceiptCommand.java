@@ -3,6 +3,7 @@ package org.nauset.cli.client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
@@ -51,10 +52,13 @@ public final class ReceiptCommand {
         ReceiptVerifier verifier = new ReceiptVerifier(genesis);
         Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile);
         long verifiedCount = LineFiles.verifyLines(receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> {
-            Digest provenDigest = ReceiptJson.verifyLine(json, verifier).leaf().payloadDigest();
-            if (payloadDigest != null && !provenDigest.equals(payloadDigest)) {
-                throw new MalformedException(
-                        "payload_digest=" + provenDigest.toHex() + "; expected that of " + payloadFile);
+            EntryLeaf leaf = ReceiptJson.verifyLine(json, verifier).leaf();
+            if (payloadDigest != null && !leaf.payloadDigest().equals(payloadDigest)) {
+                throw new MalformedException("it has kind=%s and payload_digest=%s; expected that of %s"
+                        .formatted(
+                                leaf.kind().name().toLowerCase(Locale.ROOT),
+                                leaf.payloadDigest().toHex(),
+                                payloadFile));
             }
         });
         try (StandardOutput output = new StandardOutput()) {

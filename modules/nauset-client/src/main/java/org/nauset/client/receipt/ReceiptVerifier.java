@@ -44,8 +44,8 @@ public final class ReceiptVerifier {
     /** @throws MalformedException if the signature is invalid */
     public void verifyCheckpoint(Checkpoint checkpoint) {
         if (!verifyCheckpointAsync(checkpoint, Runnable::run).join()) {
-            throw new MalformedException(
-                    "checkpoint signature at height=" + checkpoint.header().height() + " is invalid");
+            throw new MalformedException("checkpoint signature at height="
+                    + checkpoint.header().height() + " is invalid, or the genesis file is of another cluster");
         }
     }
 

@@ -2,6 +2,7 @@ package org.nauset.validator.api;
 
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.time.Instant;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -123,7 +124,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
             throw new RefusalException(ArchiveMiss.createMissingError(archive, description));
         }
         if (search.later() == null) {
-            throw createNotFound("block time has not reached timestampMillis=" + timestampMillis);
+            throw createNotFound("block time has not reached time=" + Instant.ofEpochMilli(timestampMillis));
         }
         if (search.hasGap()) {
             throw new RefusalException(

@@ -125,8 +125,8 @@ final class Reconfigurer {
         if (view.state().phase() == ChangeState.Phase.STABLE) {
             absentMembers.addAll(view.errors().keySet());
             proposal = createProposal(changeIndex, view);
-            approveRecord(new StartRecord(proposal, Signatures.NONE), view, client);
             approvedSeconds = clock.getFaultTimeSeconds();
+            approveRecord(new StartRecord(proposal, Signatures.NONE), view, client);
             return true;
         }
         List<Integer> blockingMembers = view.findBlockingMembers();

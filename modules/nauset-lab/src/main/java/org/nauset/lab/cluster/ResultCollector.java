@@ -4,12 +4,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.consensus.epoch.StoredProofs;
+import org.nauset.consensus.port.SecretStore;
 import org.nauset.lab.history.OrderReader;
 import org.nauset.lab.process.ValidatorSetup;
 import org.nauset.lab.process.ValidatorSupervisor;
 import org.nauset.lab.recording.OrderRecord;
+import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.validator.config.DirectorySecretStore;
 
 /** Writes the order and the report of one validator, if it is honest. */
 final class ResultCollector {
@@ -31,7 +36,9 @@ final class ResultCollector {
                 ? OrderRecord.createForValidator(
                         setup.outputDirectory(), setup.validatorIndex(), cluster.genesis(), recordStride)
                 : null;
-        if (isHonest() && setup.scenario().validatorSettings().containsKey("retention_bytes")) {
+        if (isHonest()
+                && !supervisor.isOutsideCommittee()
+                && setup.scenario().validatorSettings().containsKey("retention_bytes")) {
             getReader().startFollowing();
         }
     }
@@ -75,13 +82,21 @@ final class ResultCollector {
         supervisor.addViolation("its order cannot be read: " + failure.getMessage());
     }
 
+    /** Returns a file with the validator's own epoch proofs, because the other hosts may have exited. */
+    private Path exportEpochs() {
+        Path file = setup.layout().getValidatorDirectory(setup.validatorIndex()).resolve("order-reader.epochs.json");
+        SecretStore store = new DirectorySecretStore(setup.getEpochKeyDirectory());
+        EpochProofFile.write(file, new StoredProofs(cluster.genesis(), store, new NativeKeyDecoder()).getChain());
+        return file;
+    }
+
     private OrderReader getReader() {
         if (reader == null) {
             NetworkAddress address = PreparedCluster.readAddresses(
                             setup.preparedDirectory(), cluster.genesis(), setup.scenario())
                     .get(setup.validatorIndex())
                     .clientAddress();
-            reader = new OrderReader(cluster, setup.validatorIndex(), address);
+            reader = new OrderReader(cluster, setup.validatorIndex(), address, exportEpochs());
             if (orderRecord != null) {
                 reader.setBlockObserver(orderRecord::writeBlock);
             }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
@@ -54,8 +55,15 @@ public final class OrderReader implements AutoCloseable {
     private volatile Consumer<EntryBlock> blockObserver = _ -> {};
 
     public OrderReader(DealtCluster cluster, int validatorIndex, NetworkAddress clientAddress) {
+        this(cluster, validatorIndex, clientAddress, null);
+    }
+
+    /** @param epochFile without it, the key of an added validator has to come from a running validator of the genesis */
+    public OrderReader(
+            DealtCluster cluster, int validatorIndex, NetworkAddress clientAddress, @Nullable Path epochFile) {
         this.validatorIndex = validatorIndex;
-        context = ClientContext.open(cluster.genesis(), Map.of(validatorIndex, clientAddress), List.of(), threadCount);
+        context = ClientContext.open(
+                cluster.genesis(), Map.of(validatorIndex, clientAddress), List.of(), threadCount, epochFile);
         credentials = createCredentials(cluster);
         gateways = new GatewayDirectory(cluster.genesis());
         recorder = new OrderRecorder(validatorIndex, gateways);

@@ -30,6 +30,10 @@ public record ValidatorSetup(
         return rootDirectory.resolve("validators").resolve(Integer.toString(validatorIndex));
     }
 
+    public Path getEpochKeyDirectory() {
+        return layout.getValidatorKeyDirectory(validatorIndex).resolve("epochs");
+    }
+
     public Path getLogFile() {
         return outputDirectory.resolve("validator.log");
     }

@@ -187,9 +187,7 @@ public final class ValidatorSupervisor implements AutoCloseable {
                 ScenarioKeys keys =
                         new ScenarioKeys(PreparedCluster.read(setup.preparedDirectory(), setup.scenario()), membership);
                 ValidatorJoin.addReplacementKey(
-                        setup.layout()
-                                .getValidatorKeyDirectory(setup.validatorIndex())
-                                .resolve("epochs"),
+                        setup.getEpochKeyDirectory(),
                         keys.getValidatorSeed(setup.validatorIndex(), preparedChangeCount));
             }
         }

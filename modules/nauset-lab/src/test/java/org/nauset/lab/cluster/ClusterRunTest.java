@@ -14,11 +14,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.lab.history.OrderReader;
+import org.nauset.lab.scenario.Scenario;
+import org.nauset.lab.scenario.ScenarioFile;
+import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** Runs four real validator processes. */
 class ClusterRunTest {
     private final List<LabProcess> processes = new ArrayList<>();
+    private final List<OrderReader> readers = new ArrayList<>();
 
     @TempDir
     private Path directory;
@@ -26,6 +31,7 @@ class ClusterRunTest {
     @AfterEach
     void stopProcesses() {
         processes.forEach(LabProcess::close);
+        closeReaders();
     }
 
     @Test
@@ -63,17 +69,13 @@ class ClusterRunTest {
 
     @Test
     void runsThePartsSeparatelyAndResumesACrashedHost() throws Exception {
-        Path cluster = directory.resolve("cluster");
+
         Path results = directory.resolve("results");
         Path scenario = prepareCluster("", 4);
         // Nine JVMs need about 22 s to start on two cores. The load must not begin before the validators are up.
         long startSeconds = System.currentTimeMillis() / 1000 + 40;
-        List<LabProcess> parts = new ArrayList<>();
-        for (int validatorIndex = 0; validatorIndex < 4; validatorIndex++) {
-            parts.add(startHost(validatorIndex, startSeconds));
-        }
-        parts.add(startLab(
-                "load", scenario, "--cluster-dir", cluster, "--results-dir", results, "--start-at", startSeconds));
+        List<LabProcess> parts = startParts(scenario, 4, startSeconds);
+        connectReaders(scenario, 1, 2, 3);
 
         Thread.sleep(Math.max(0, (startSeconds + 2) * 1000 - System.currentTimeMillis()));
         assertThat(waitUntil(
@@ -82,9 +84,7 @@ class ClusterRunTest {
                 .isTrue();
         parts.getFirst().close();
         parts.set(0, startHost(0, startSeconds));
-        for (LabProcess part : parts) {
-            part.waitForSuccess();
-        }
+        waitForParts(parts, 0);
         JsonNode summary = startLab("merge", scenario, "--results-dir", results).waitForSummary();
 
         assertEverythingFinalized(summary);
@@ -94,22 +94,16 @@ class ClusterRunTest {
 
     @Test
     void changesTheMembersOfSeparateHosts() throws Exception {
-        Path cluster = directory.resolve("cluster");
+
         Path results = directory.resolve("results");
         Path scenario = prepareCluster("""
                 {"at_seconds": 1, "action": "reconfigure", "validators": [0], "added_count": 1,
                  "removed_validators": [3]}""", 5);
         long startSeconds = System.currentTimeMillis() / 1000 + 45;
-        List<LabProcess> parts = new ArrayList<>();
-        for (int validatorIndex = 0; validatorIndex < 5; validatorIndex++) {
-            parts.add(startHost(validatorIndex, startSeconds));
-        }
-        parts.add(startLab(
-                "load", scenario, "--cluster-dir", cluster, "--results-dir", results, "--start-at", startSeconds));
+        List<LabProcess> parts = startParts(scenario, 5, startSeconds);
+        connectReaders(scenario, 0, 1, 2);
 
-        for (LabProcess part : parts) {
-            part.waitForSuccess();
-        }
+        waitForParts(parts, 4);
         JsonNode summary = startLab("merge", scenario, "--results-dir", results).waitForSummary();
 
         assertEverythingFinalized(summary);
@@ -154,13 +148,53 @@ class ClusterRunTest {
         return scenario;
     }
 
+    /** Returns the hosts by validator index, and then the load. */
+    private List<LabProcess> startParts(Path scenario, int hostCount, long startSeconds) throws IOException {
+        List<LabProcess> parts = new ArrayList<>();
+        for (int validatorIndex = 0; validatorIndex < hostCount; validatorIndex++) {
+            parts.add(startHost(validatorIndex, startSeconds));
+        }
+        parts.add(startLab(
+                "load",
+                scenario,
+                "--cluster-dir=" + directory.resolve("cluster"),
+                "--results-dir=" + directory.resolve("results"),
+                "--start-at=" + startSeconds));
+        return parts;
+    }
+
+    /** A host with a connected client keeps running, so these hosts outlast the slowest start of any other part. */
+    private void connectReaders(Path scenarioFile, int... validatorIndexes) {
+        Scenario scenario = ScenarioFile.read(scenarioFile);
+        DealtCluster cluster = PreparedCluster.read(directory.resolve("cluster"), scenario);
+        List<ValidatorAddresses> addresses =
+                PreparedCluster.readAddresses(directory.resolve("cluster"), cluster.genesis(), scenario);
+        for (int index : validatorIndexes) {
+            readers.add(new OrderReader(cluster, index, addresses.get(index).clientAddress()));
+            readers.getLast().startFollowing();
+        }
+    }
+
+    private void closeReaders() {
+        readers.forEach(OrderReader::close);
+        readers.clear();
+    }
+
+    /** @param lateValidatorIndex the validator that needs the other hosts to catch up */
+    private void waitForParts(List<LabProcess> parts, int lateValidatorIndex) throws Exception {
+        parts.getLast().waitForSuccess();
+        parts.get(lateValidatorIndex).waitForSuccess();
+        closeReaders();
+        for (LabProcess part : parts) {
+            part.waitForSuccess();
+        }
+    }
+
     private LabProcess startHost(int validatorIndex, long startSeconds) throws IOException {
         return startLab(
                 "host",
                 "--dir=" + directory.resolve("cluster"),
                 "--index=" + validatorIndex,
-                // The other hosts must outlast the restart of two JVMs.
-                "--quiet-seconds=30",
                 "--data-dir=" + directory.resolve("data"),
                 "--output-dir=" + directory.resolve("results"),
                 "--start-at=" + startSeconds);
@@ -174,7 +208,8 @@ class ClusterRunTest {
     private Path writeScenario(String network, String faults) throws IOException {
         return Files.writeString(directory.resolve("scenario.json"), """
                 {"validator_count": 4, "gateway_count": 8, "reader_count": 1, "network": %s,
-                 "load": {"rate": 50, "warmup_seconds": 1, "duration_seconds": 6}, "faults": [%s]}
+                 "load": {"rate": 50, "warmup_seconds": 1, "duration_seconds": 6, "drain_seconds": 240},
+                 "faults": [%s]}
                 """.formatted(network, faults));
     }
 

@@ -427,9 +427,7 @@ public final class ConsensusCore implements EpochCore {
         if (!forks.isMuted(proof.getForker())) {
             forks.addProof(proof);
             quota.openQuota(
-                    proof.getForker(),
-                    Math.max(graph.getHighestRound(), peerHeights.getClusterHeight()),
-                    pendingUnits.listUnits());
+                    proof, Math.max(graph.getHighestRound(), peerHeights.getClusterHeight()), pendingUnits.listUnits());
             forkFetchPolicy.handleMuting(proof.getForker());
             requestPendingRetry();
         }

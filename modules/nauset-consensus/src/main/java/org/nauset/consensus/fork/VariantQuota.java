@@ -2,16 +2,19 @@ package org.nauset.consensus.fork;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.PendingUnit;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -23,6 +26,8 @@ public final class VariantQuota {
     static final int UNITS_PER_PEER = 4;
     /** Peers normally have the proof within this many rounds. Colluders could use further ones to relay new units. */
     private static final int ROUND_COUNT = 3;
+    /** The forker chooses the proof's round, so it counts only this far above the known rounds and heights. */
+    private static final int MAX_FORK_LEAD_ROUNDS = 16;
 
     private record Quota(
             long openedMillis, long highestRound, Multiset<Integer> chargedPeers, Set<UnitReference> units) {}
@@ -37,10 +42,11 @@ public final class VariantQuota {
     }
 
     /**
-     * Call once, when forker is muted. Its pending units, at most one per round, stay permitted. Nothing opens while a peer
+     * Call once, when the forker is muted. Its pending units, at most one per round, stay permitted. Nothing opens while a peer
      * may run 0.1.0, which admits no unit without a certificate and signs no alert with two variants of a unit.
      */
-    public void openQuota(int forker, long clusterRound, List<PendingUnit> pendingUnits) {
+    public void openQuota(ForkProof proof, long highestRound, List<PendingUnit> pendingUnits) {
+        int forker = proof.getForker();
         boolean hasOldPeer = context.cluster().getCommittee().protocolVersion() == Committee.FIRST_PROTOCOL_VERSION
                 && IntStream.range(0, context.getValidatorCount())
                         .anyMatch(peer -> peer != context.getOwnIndex()
@@ -52,6 +58,18 @@ public final class VariantQuota {
         if (hasOldPeer) {
             return;
         }
+        // A lagging validator must also accept the variants of the rounds that its peers have reached.
+        long reachedRound = pendingUnits.stream()
+                .map(PendingUnit::getReference)
+                .collect(Collectors.toMap(UnitReference::creator, UnitReference::round, Math::max))
+                .values()
+                .stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(context.cluster().getCommittee().getFaultBound())
+                .findFirst()
+                .orElse(0L);
+        long forkRound = Math.min(proof.first().getHeader().round(), highestRound + MAX_FORK_LEAD_ROUNDS);
+        long clusterRound = Math.max(highestRound, Math.max(reachedRound, forkRound));
         Quota quota =
                 new Quota(context.getNowMillis(), clusterRound + ROUND_COUNT, HashMultiset.create(), new HashSet<>());
         pendingUnits.stream()

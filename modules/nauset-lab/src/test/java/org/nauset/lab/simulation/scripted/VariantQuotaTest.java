@@ -17,6 +17,7 @@ import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.ForkProofMessage;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.PeerNetwork;
@@ -165,6 +166,35 @@ class VariantQuotaTest {
         cluster.runFor(100);
 
         assertThat(signedAlerts).containsExactly(sentAlerts.get(1).computeDigest());
+    }
+
+    @Test
+    void laggingValidatorAcceptsTheVariantsOfTheRoundThatItsPeersHaveReached() {
+        ScriptedCluster lagging = new ScriptedCluster(script -> {
+            script.validatorCount = 10;
+            script.byzantineIndexes = List.of(8, 9);
+        });
+        // Validator 0 lacks one creator's units and downloads no block, so the later rounds stay pending.
+        lagging.dropDeliveries(delivery -> delivery.recipient() == 0
+                && (delivery.message() instanceof PeerStatus
+                        || (delivery.message() instanceof UnitMessage unit
+                                && unit.unit().getHeader().creator() == 1)));
+        lagging.runFor(4000);
+        long forkRound = lagging.getStatus(2).quorumRound();
+        assertThat(lagging.getStatus(0).quorumRound()).isLessThan(forkRound - 20);
+        ByzantinePeer liar = lagging.getByzantinePeer(9);
+        liar.network.send(0, liar.signUnit(forkRound, Bytes.EMPTY));
+        liar.network.send(0, liar.signUnit(forkRound, Bytes.EMPTY));
+        lagging.runFor(100);
+        lagging.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.sender() != 8);
+        lagging.runFor(100);
+        long pendingBytes = lagging.getStatus(0).pendingBytes();
+
+        lagging.getByzantinePeer(8).network.send(0, liar.signUnit(forkRound, Bytes.EMPTY));
+        lagging.runFor(100);
+
+        assertThat(lagging.getStatus(0).mutedValidators()).containsExactly(9);
+        assertThat(lagging.getStatus(0).pendingBytes()).isGreaterThan(pendingBytes);
     }
 
     @Test

@@ -315,6 +315,10 @@ final class LinkPool {
     }
 
     private void meetDemand(Demand demand, long targetCount, long nowMillis) {
+        if (demand == Demand.REPLACEMENT && orderIndex < preferred.size()) {
+            // The preferred validators may all be faulty, and trying each takes a timeout.
+            orderIndex = preferred.size() % validatorOrder.length;
+        }
         int missingCount = computeHandshakeAllowance(nowMillis);
         if (demand != Demand.CAPACITY) {
             missingCount = countLinks(link -> link.window.isRefusing()) >= MAX_REFUSING_COUNT * maxHandshakeCount

@@ -15,12 +15,18 @@ final class OpenEnvelopes {
     /** Above this many copies of one envelope, those on closed links are forgotten. */
     private static final int MAX_REMEMBERED_COPIES = 8;
 
+    private static final Comparator<RoutedEnvelope> KEY_ORDER = Comparator.comparingLong(envelope -> envelope.key);
+
     /** By key, oldest first. Bounded by the gateway's in-flight limit. */
     private final Map<Long, RoutedEnvelope> envelopes = new LinkedHashMap<>();
-    /** Deferred ones last, and otherwise lowest sequence number first, which closes gaps. May hold finished envelopes. */
-    private final Queue<RoutedEnvelope> queue =
-            new PriorityQueue<>(Comparator.<RoutedEnvelope, Boolean>comparing(envelope -> envelope.isDeferred)
-                    .thenComparingLong(envelope -> envelope.key));
+    /** Lowest sequence number first, which closes gaps. May hold finished envelopes. */
+    private final Queue<RoutedEnvelope> queue = new PriorityQueue<>(KEY_ORDER);
+
+    /** Like queue, and used only while that is empty. */
+    private final Queue<RoutedEnvelope> deferredQueue = new PriorityQueue<>(KEY_ORDER);
+
+    private long maxDeferredSpan;
+    private long newestSequence;
 
     private long sizeBytes;
     private long resentCount;
@@ -31,6 +37,7 @@ final class OpenEnvelopes {
         if (envelopes.putIfAbsent(routed.key, routed) == null) {
 
             queue.add(routed);
+            newestSequence = Math.max(newestSequence, envelope.getFirstSequence());
             sizeBytes += routed.getSizeBytes();
         }
     }
@@ -48,12 +55,18 @@ final class OpenEnvelopes {
         return routed;
     }
 
-    /** Defers the queued envelopes that have been open since before beforeMillis. */
-    void deferBacklog(long beforeMillis) {
+    /**
+     * Defers the queued envelopes that have been open since before beforeMillis. Each regains its priority at two thirds of
+     * sequenceWindow behind the newest, because a full window refuses the application.
+     */
+    void deferBacklog(long beforeMillis, long sequenceWindow) {
+        maxDeferredSpan = sequenceWindow * 2 / 3;
         List<RoutedEnvelope> backlog = List.copyOf(queue);
         queue.clear();
-        backlog.forEach(envelope -> envelope.isDeferred = envelope.startMillis < beforeMillis);
-        queue.addAll(backlog);
+        for (RoutedEnvelope envelope : backlog) {
+            envelope.isDeferred = envelope.startMillis < beforeMillis;
+            queueEnvelope(envelope);
+        }
     }
 
     int getCount() {
@@ -75,14 +88,17 @@ final class OpenEnvelopes {
 
     @Nullable
     RoutedEnvelope peekQueued() {
-        while (!queue.isEmpty() && queue.element().isFinished) {
-            queue.remove();
+        while (peekUnfinished(deferredQueue) != null
+                && newestSequence - deferredQueue.element().envelope.getFirstSequence() > maxDeferredSpan) {
+            queue.add(deferredQueue.remove());
         }
-        return queue.peek();
+        RoutedEnvelope next = peekUnfinished(queue);
+        return next != null ? next : deferredQueue.peek();
     }
 
+    /** Removes what {@link #peekQueued} has returned. */
     void removeQueued() {
-        queue.remove();
+        (queue.isEmpty() ? deferredQueue : queue).remove();
     }
 
     void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
@@ -124,7 +140,18 @@ final class OpenEnvelopes {
     private void endFlight(EnvelopeCopy copy, EnvelopeCopy.State nextState) {
         copy.link.advanceCopy(copy, nextState);
         if (!copy.envelope.isInFlight()) {
-            queue.add(copy.envelope);
+            queueEnvelope(copy.envelope);
         }
+    }
+
+    private void queueEnvelope(RoutedEnvelope envelope) {
+        (envelope.isDeferred ? deferredQueue : queue).add(envelope);
+    }
+
+    private static @Nullable RoutedEnvelope peekUnfinished(Queue<RoutedEnvelope> source) {
+        while (!source.isEmpty() && source.element().isFinished) {
+            source.remove();
+        }
+        return source.peek();
     }
 }

@@ -178,9 +178,9 @@ public final class Router {
                 - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
     }
 
-    /** True if connections have failed since the last receipt, and no longer do. */
+    /** True if connections have failed since the last receipt, and validators accept them again. */
     public boolean isReconnecting(long nowMillis) {
-        return lastFailure != null && !pool.hasRecentFailure(nowMillis);
+        return lastFailure != null && (timing.isAfterOutage(nowMillis) || !pool.hasRecentFailure(nowMillis));
     }
 
     public CongestionMonitor getCongestion() {
@@ -288,7 +288,9 @@ public final class Router {
         if (pool.indicatesOutage()) {
             timing.recordOutageEnd(nowMillis);
             if (!isOrdered) {
-                envelopes.deferBacklog(nowMillis - PROMISED_LATENCY_MILLIS);
+                envelopes.deferBacklog(
+                        nowMillis - PROMISED_LATENCY_MILLIS,
+                        directory.getCommittee().parameters().sequenceWindow());
             }
         }
     }

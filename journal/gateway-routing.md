@@ -118,10 +118,53 @@ envelopes to liars, while the timeout grows with the latency. Full model, 300 ms
 The last rule is off in a full cluster, where it doubled the light members' p99. With validators that do not skip duplicates, it costs about 0.4 s
 when rounds slow down without a fault.
 
-## Still weak, in the model
+## Weak at that point, in the model
 
 - Mixed liars on `global` (rounds of 215 to 260 ms) give 3.5 to 4 s, and forged copies there 3.1 s. On `atlantic` the worst member has 2.2 s.
 - A liar that serves just within the timeout keeps its gateways, at about 1 s.
 - At 3 times overload, throughput is 123,000/s against 155,000/s at 1.2 times; it was the same with failover switched off. What the
   busiest gateways accept before they detect the overload waits 30 s or more.
 - A gateway all of whose seven links censor needs about 6 s.
+
+## Cold validators
+
+The model gained validators with the handshake rates and round times of [cold hosts](startup.md#a-cold-cluster). It then reproduced their
+result. Windows from the first quorum, two or three seeds, with 1,800 to 3,000 gateways; each row includes those above.
+
+| Change | Window (s) | Refused |
+|---|---|---|
+| None | 5.1, 5.9 | 442, 415 |
+| Handshakes in proportion to the backlog, in place of the outage mode | 4.4, 4.4 | 421, 556 |
+| Shorter backoff for a large backlog; late links stay in use while none is ready | 4.3, 4.0 | 0, 436 |
+| Unproven links take a share of the backlog | 3.5, 3.3 | 2, 13 |
+| Started handshakes first; `UNAVAILABLE` does not shrink the window; a slow first receipt is no overload | 3.1, 3.3, 2.9 | 0 |
+| An initial latency of 1,100 ms | 3.0, 3.1, 3.0 | 0 |
+| No standbys for 6 s; parallel handshakes from 256 envelopes, not 16 | 2.8, 3.3 | 0 |
+
+The model does not charge handshakes against a cold validator's other client work, so it underrates the last row. With validators
+three times slower than warm ones, sending new envelopes first cut the window after a power loss from 5.0 and 5.6 s to 4.4 and 4.3 s. Deferring
+envelopes that were not yet late made the cold start worse, and limiting the backlog to a part of each window gained nothing.
+
+## Lies with a slow onset
+
+With rounds of 700 ms for 5 s, as on 150 hosts, gateways took their backlog for overload and refused about 5,000; counting slow blocks as a
+disruption ended that. A linear fit over 25 runs with random combinations gave these gains, of a 6.5 s window: 0.3 s for not doubling
+the timeout's bound, 0.27 s for resending overtaken envelopes after 600 ms, and 0.24 s for giving no credit for ambiguous copies. On 64 hosts with 21
+forkers and a stall of 2 s, the first second's p99 fell from 6.4 to 2.7 s at an equal median, one run each.
+
+**Mixed lies on `global` still miss 3 s:** 3.0 to 3.3 s over four seeds, and 3.5 s with 150 validators. An envelope at a censor needs the
+timeout of 1.05 s and then 1.5 to 1.95 s in rounds of 260 ms, and 0.9 s more if a valid copy that is never ordered holds it. Without such
+copies the window is 2.8 to 3.1 s. Against 3.2 to 3.4 s at the time, none of these was kept:
+
+| Option | Effect |
+|---|---|
+| Two copies of every resend, and a timeout of 600 ms on suspect links | 0.1 s less; 35% more duplicates; 0.6 s more with validators of 0.1.0 |
+| Two copies of every envelope on an unproven link | 0.1 s more |
+| Overflow to the link with the shortest estimated queue | None |
+| A bound of 8 or 9 blocks in place of 12; a smaller margin in the timeout | Under 0.1 s less; up to twice the duplicates |
+| A resend budget of 0.5, 1 or 6 timeouts | None |
+
+## The model's overload
+
+Its test allowed 75% of the capacity at 3 times overload. The cause was in the model's validator, which alternated among members for each
+envelope and so split the runs that a real one merges. With whole runs the capacity is 170,000/s, and overload gives 171,000 to 190,000/s.

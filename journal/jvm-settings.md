@@ -72,6 +72,9 @@ run at nice 19. A prototype run on hosts made 14 blocks a second instead of 11, 
 four validators and one withholding, the onset's worst second had a p99 of 503, 510 and 491 ms against 515, 511 and 533 ms, and the cold
 start was slower ([figures](startup.md#profiles-from-load-and-faults)). `-XX:ThreadPriorityPolicy=0` restores the normal priority.
 
+Nice 19 for both compilers was [later replaced](startup.md#a-cold-cluster) by `SCHED_IDLE` for the optimizing one, which
+`-Dnauset.idleScheduling=false` turns off.
+
 The JVM warns every user but root about the policy. `-Xlog:disable` does not affect that line; `-XX:-PrintWarnings` does. The policy
 also sets other threads' priorities, which as root would undo the training run's `nice`, so that run and the lab's own processes turn
 it off.

@@ -103,3 +103,38 @@ and was a sevenfold overload, so it shows only how each option behaves with no i
 | Nice 19, `-XX:+AOTCompileEagerly` | **100, 134, 105** |
 
 Nice 19 alone was expected to starve the compiler and keep the cluster interpreted; it did not. With eager compilation it collapses.
+
+## A cold cluster
+
+**Problem.** On 64 hosts under the standard load, a cold start had a window of 5.6 s from the first quorum, and a power loss a p99 of 4.0 s
+from 5 s after it. Both refused instructions. The median was fine: about 1% of the load got its first receipt 7 s after the quorum.
+
+**Causes.** A cold validator finished 25 to 150 handshakes per second, and needed 140 for its share of the gateways. But it had 500 to
+set up within seconds, and each of a handshake's steps queued behind all others. Meanwhile the first compiler, which needs about 4 s of CPU
+time, ran at nice 19, and the optimizing compiler took 0.7 cores at the same nice value while every other thread waited.
+
+One run each on 64 hosts. The window counts from the start of the second in which a quorum voted, so it includes up to 1 s of
+instructions from before. Runs of the first build gave 5.6 and 7.6 s.
+
+| Change | Cold start: window (s) | Power loss: p99 (s) |
+|---|---|---|
+| None | 7.6 | 4.0 |
+| Rounds of 125 ms | 7.1 | |
+| That, without any priorities | 6.9 | |
+| Only the first compiler | 6.9 | |
+| Rounds of 125 ms, first compiler at nice 5, optimizing one under `SCHED_IDLE` | 4.7 | |
+| First compiler at nice 0, optimizing one at 19, client loops at 2 (`688f3d1`) | 5.7 | 5.6 |
+| That, handshakes by backlog, started handshakes first (`fb6eeb1`) | 5.9; none refused | 5.0 |
+| **That, `SCHED_IDLE`, `warm_up_millis`, fewer handshakes, new instructions first** | 3.9, and 2.6 from 0.05 s after the quorum | 3.2, over 8 s only |
+
+No change helped much by itself. The [gateway's rules](gateway-routing.md#cold-validators) were separated in the model. The last power
+loss still refused 281, most of them at the member with the busiest gateway, just when its deferred backlog spanned `sequence_window`.
+An envelope now regains its priority before that.
+
+**What failed.** Four local validators, 12 s after a restart, one noisy run each: CPU time outside the optimizing compiler was 9.0 s. Compiling
+after 1,024 calls instead of 128 gave 9.2 s, and less inlining in the first compiler 9.1 s: the interpreter used what the compiler
+saved. With the heap touched only after 10 s, the mean pause of a cold run was 180 ms, so the delay is 3 s. A warm-up with synthetic
+handshakes and a training run with forks were not built.
+
+**Training runs that failed.** On 4 of 150 hosts the restarted validator could not bind its port. All four ports were even, as those of
+outgoing connections are, so client sockets now set `SO_REUSEADDR`. The next 150 runs succeeded.

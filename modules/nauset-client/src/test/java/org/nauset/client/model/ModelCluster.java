@@ -126,8 +126,7 @@ final class ModelCluster {
             case MIXED, MIXED_AFTER_STALL, MIXED_SLOW_ONSET ->
                 validators
                         .subList(0, faultBound)
-                        .forEach(validator -> validator.setBehavior(
-                                behaviors.get(Math.floorMod(validator.index + scenario.seed(), behaviors.size()))));
+                        .forEach(validator -> validator.setBehavior(selectMixedBehavior(behaviors, validator.index)));
             case CENSOR_ALL_LINKS ->
                 validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(Incident.CENSOR));
             case BRIEF_FREEZE -> interruptValidators(faultBound, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
@@ -144,6 +143,14 @@ final class ModelCluster {
             validators.forEach(validator -> validator.votingMillis = nowMillis + 3000L);
         }
         load.startIncident();
+    }
+
+    /** As in the lab's mix, every second liar with copies lacks valid signatures, so its copies delay nothing. */
+    private Incident selectMixedBehavior(List<Incident> behaviors, int validatorIndex) {
+        Incident behavior = behaviors.get(Math.floorMod(validatorIndex + scenario.seed(), behaviors.size()));
+        return behavior == Incident.FORGED_COPY && validatorIndex / behaviors.size() % 2 == 0
+                ? Incident.CENSOR
+                : behavior;
     }
 
     /** A killed validator accepts connections again 2 s before it votes, or about 0.7 s if it is cold. */

@@ -28,7 +28,7 @@ record ModelScenario(
     private static final int WARM_UP_MILLIS = 18_000;
 
     /** The highest rate at which the modelled validators keep p99 below 1.5 s, at scale 1. */
-    static final int CAPACITY = 150_000;
+    static final int CAPACITY = 170_000;
 
     enum Network {
         ATLANTIC(54, 75, 100, """

@@ -186,7 +186,7 @@ final class ModelValidator {
         }
     }
 
-    /** Members take turns. Consecutive copies of a gateway merge. */
+    /** Members take turns, each with one gateway's run. Consecutive copies of a gateway merge. */
     Unit createUnit() {
         List<Copy> copies = new ArrayList<>();
         Map<ModelGateway, Long> lastSequences = new HashMap<>();
@@ -198,7 +198,8 @@ final class ModelValidator {
             queuedCount--;
             if (queue.copies.isEmpty()) {
                 activeQueues.remove().missedUnitCount = 0;
-            } else if (!hasPriority(copy)) {
+            } else if (!hasPriority(copy)
+                    && !queue.copies.element().getGateway().equals(copy.getGateway())) {
                 activeQueues.add(activeQueues.remove());
             }
             if (!isDuplicate(copy)) {

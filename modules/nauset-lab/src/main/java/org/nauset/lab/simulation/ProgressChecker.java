@@ -133,6 +133,8 @@ final class ProgressChecker {
                 .orElse(null);
         for (int index = 0; unmet == null && index < holders.size(); index++) {
             ArchiveChecker.Holder holder = holders.get(index);
+            // A lookup may write an index. A machine that lost power in it would give no answer, not a miss.
+            validators.get(index).getDisk().cancelPowerLoss();
             getProcess(validators.get(index)).runAction(() -> checker.checkServedBlocks(cluster.getLedger(), holder));
         }
         return unmet;

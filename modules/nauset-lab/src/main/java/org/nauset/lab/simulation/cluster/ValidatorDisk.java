@@ -90,6 +90,11 @@ public final class ValidatorDisk {
         mutationsUntilPowerLoss = mutationCount;
     }
 
+    /** Withdraws a scheduled power loss that the running process has not reached. */
+    public void cancelPowerLoss() {
+        data.disk.failAfterMutations(Long.MAX_VALUE);
+    }
+
     public void wipeDisk() {
         restoreBackup(new SimulatedDisk());
     }

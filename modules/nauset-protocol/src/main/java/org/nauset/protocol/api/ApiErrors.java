@@ -71,8 +71,11 @@ public final class ApiErrors {
             return createError(ErrorCode.UNAVAILABLE, "the error trailer is malformed");
         }
         Throwable cause = status.getCause();
+        String hint =
+                status.getCode() == Status.Code.UNIMPLEMENTED ? "; this call needs a validator of a later release" : "";
         return createError(
                 ErrorCode.UNAVAILABLE,
-                "status=" + status.getCode() + ": " + (cause == null ? status.getDescription() : cause.getMessage()));
+                "status=" + status.getCode() + ": " + (cause == null ? status.getDescription() : cause.getMessage())
+                        + hint);
     }
 }

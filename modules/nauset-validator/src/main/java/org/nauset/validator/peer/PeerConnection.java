@@ -57,6 +57,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Session session;
     private int silentTickCount;
     private int ticksWithoutMessage;
+    private boolean hasSentHello;
     private boolean hasNewInput;
     private boolean isResumeScheduled;
 
@@ -110,7 +111,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         closeReason.compareAndSet(null, defaultReason);
         PeerLink link = findLink();
         if (link != null) {
-            link.handleConnectionClosed(this, Objects.requireNonNull(closeReason.get()));
+            // In TLS 1.3 the dialer's handshake succeeds before the peer checks its certificate.
+            String hint = hasSentHello && session == null
+                    ? "; the peer's certificate is valid, so the peer may be refusing this validator's key as replaced, removed, muted or not yet approved"
+                    : "";
+            link.handleConnectionClosed(this, closeReason.get() + hint);
         }
     }
 
@@ -272,6 +277,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void writeHello(Lane lane) {
+        hasSentHello = true;
         getChannel().writeAndFlush(FrameWriter.encodeFrame(new Hello(context.clusterId(), lane).encode()));
     }
 

@@ -51,7 +51,8 @@ public final class LoadEstimator {
         double rate = Arrays.stream(decayAndSortRates(instructionRates, decayFactor), 0, quorumSize)
                 .sum();
         double loadFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
-        delayFraction = nowMillis < settings.highLoad().warmUpMillis() ? 1 : loadFraction;
+        long warmUpMillis = settings.highLoad().warmUpMillis();
+        delayFraction = warmUpMillis > 0 && nowMillis < warmUpMillis ? 1 : loadFraction;
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
         fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
         ClusterLoad load = new ClusterLoad(

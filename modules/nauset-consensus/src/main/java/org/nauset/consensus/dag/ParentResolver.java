@@ -28,18 +28,25 @@ public final class ParentResolver {
     }
 
     public MissingParents findMissingParents(PendingUnit unit) {
-        List<Slot> absentSlots = inferStrongParents(unit, List.of(), Integer.MAX_VALUE);
+        // Only findBlockingSlot repeats a failed match, because the fetcher calls this for every peer at each poll.
+        if (!unit.hasHashMismatch) {
+            inferStrongParents(unit, List.of());
+        }
         boolean isResolved = isResolved(unit);
+        List<Slot> absentSlots = new ArrayList<>();
+        if (!isResolved) {
+            unit.absentCreators.stream()
+                    .forEach(
+                            creator -> absentSlots.add(new Slot(unit.getHeader().round() - 1, creator)));
+        }
         boolean needsParentList = !isResolved && absentSlots.isEmpty();
         List<PendingUnit> pendingParents = new ArrayList<>();
-        for (UnitReference parent : unit.getHeader().listParents(unit.strongParentDigests)) {
-            if (!graph.isSatisfied(parent)) {
-                PendingUnit found = pendingUnits.findUnit(parent);
-                if (found == null) {
-                    absentSlots.add(new Slot(parent.round(), parent.creator()));
-                } else if (isResolved) {
-                    pendingParents.add(found);
-                }
+        for (UnitReference parent : listUnsatisfiedParents(unit)) {
+            PendingUnit found = pendingUnits.findUnit(parent);
+            if (found == null) {
+                absentSlots.add(new Slot(parent.round(), parent.creator()));
+            } else if (isResolved) {
+                pendingParents.add(found);
             }
         }
         return new MissingParents(absentSlots, pendingParents, needsParentList);
@@ -54,20 +61,17 @@ public final class ParentResolver {
     /** Returns the slot of one parent that is not satisfied, or null if the unit can be admitted. */
     @Nullable
     Slot findBlockingSlot(PendingUnit unit, List<UnitReference> parentHints) {
-        List<Slot> absentSlots = inferStrongParents(unit, parentHints, 1);
-        if (!absentSlots.isEmpty()) {
-            return absentSlots.getFirst();
-        }
+        inferStrongParents(unit, parentHints);
         if (!isResolved(unit)) {
             // Nothing is admitted in round 0: only a parent list or a higher floor unblocks the unit.
-            return new Slot(0, unit.getHeader().creator());
+            return unit.absentCreators.isEmpty()
+                    ? new Slot(0, unit.getHeader().creator())
+                    : new Slot(unit.getHeader().round() - 1, unit.absentCreators.nextSetBit(0));
         }
-        for (UnitReference parent : unit.getHeader().listParents(unit.strongParentDigests)) {
-            if (!graph.isSatisfied(parent)) {
-                return new Slot(parent.round(), parent.creator());
-            }
-        }
-        return null;
+        List<UnitReference> parents = listUnsatisfiedParents(unit);
+        return parents.isEmpty()
+                ? null
+                : new Slot(parents.getFirst().round(), parents.getFirst().creator());
     }
 
     /** The strong parents that replay would not infer, because they are not the first admitted unit of their slot. */
@@ -92,42 +96,68 @@ public final class ParentResolver {
         return !unit.strongParentDigests.isEmpty() || unit.getHeader().round() <= graph.getFloor();
     }
 
-    /** Tries the known unit of each slot against the control hash. Returns up to maxCount slots with no known unit. */
-    private List<Slot> inferStrongParents(PendingUnit unit, List<UnitReference> parentHints, int maxCount) {
-        List<Slot> absentSlots = new ArrayList<>();
+    /** A satisfied parent stays satisfied, so each is looked up only until then. */
+    private List<UnitReference> listUnsatisfiedParents(PendingUnit unit) {
+        List<UnitReference> parents = unit.unsatisfiedParents != null
+                ? unit.unsatisfiedParents
+                : new ArrayList<>(unit.getHeader().listParents(unit.strongParentDigests));
+        parents.removeIf(graph::isSatisfied);
         if (isResolved(unit)) {
-            return absentSlots;
+            unit.unsatisfiedParents = parents;
         }
-        UnitHeader header = unit.getHeader();
-        BitSet creators = header.strongParentCreators();
-        List<Digest> digests = new ArrayList<>(creators.cardinality());
-        for (int creator = creators.nextSetBit(0);
-                creator >= 0 && absentSlots.size() < maxCount;
-                creator = creators.nextSetBit(creator + 1)) {
-            Digest digest = findDigest(header.round() - 1, creator, parentHints);
-            if (digest == null) {
-                absentSlots.add(new Slot(header.round() - 1, creator));
-            } else {
-                digests.add(digest);
-            }
-        }
-        if (header.hasStrongParents(digests)) {
-            unit.strongParentDigests = digests;
-        }
-        return absentSlots;
+        return parents;
     }
 
-    private @Nullable Digest findDigest(long round, int creator, List<UnitReference> parentHints) {
-        for (UnitReference hint : parentHints) {
-            if (hint.creator() == creator) {
-                return hint.digest();
+    /** Tries the known unit of each slot against the control hash, once the slots that were absent are filled. */
+    private void inferStrongParents(PendingUnit unit, List<UnitReference> parentHints) {
+        if (isResolved(unit)) {
+            return;
+        }
+        UnitHeader header = unit.getHeader();
+        long round = header.round() - 1;
+        BitSet absent = unit.absentCreators;
+        for (int creator = absent.nextSetBit(0); creator >= 0; creator = absent.nextSetBit(creator + 1)) {
+            absent.set(
+                    creator,
+                    graph.findDigest(round, creator) == null && pendingUnits.findFirstUnit(round, creator) == null);
+        }
+        if (!absent.isEmpty()) {
+            return;
+        }
+        BitSet creators = header.strongParentCreators();
+        List<Digest> digests = new ArrayList<>(creators.cardinality());
+        List<UnitReference> uncheckedParents = new ArrayList<>();
+        for (int creator = creators.nextSetBit(0); creator >= 0; creator = creators.nextSetBit(creator + 1)) {
+            UnitReference hint = findHint(creator, parentHints);
+            Digest satisfiedDigest = hint == null ? graph.findDigest(round, creator) : null;
+            if (satisfiedDigest != null) {
+                digests.add(satisfiedDigest);
+                continue;
+            }
+            PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
+            UnitReference parent = hint == null && pending != null ? pending.getReference() : hint;
+            if (parent == null) {
+                absent.set(creator);
+            } else {
+                digests.add(parent.digest());
+                uncheckedParents.add(parent);
             }
         }
-        Digest digest = graph.findDigest(round, creator);
-        if (digest != null) {
-            return digest;
+        unit.hasHashMismatch = absent.isEmpty() && !header.hasStrongParents(digests);
+        if (absent.isEmpty() && !unit.hasHashMismatch) {
+            uncheckedParents.addAll(header.weakParents());
+            unit.strongParentDigests = digests;
+            unit.unsatisfiedParents = uncheckedParents;
         }
-        PendingUnit pending = pendingUnits.findFirstUnit(round, creator);
-        return pending == null ? null : pending.getReference().digest();
+    }
+
+    private static @Nullable UnitReference findHint(int creator, List<UnitReference> parentHints) {
+        // This runs for every parent of every unit, and the compiler does not eliminate an iterator here.
+        for (int index = 0; index < parentHints.size(); index++) {
+            if (parentHints.get(index).creator() == creator) {
+                return parentHints.get(index);
+            }
+        }
+        return null;
     }
 }

@@ -1,5 +1,6 @@
 package org.nauset.consensus.dag;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.VerifiedUnit;
@@ -22,6 +23,15 @@ public final class PendingUnit {
 
     /** Empty until a list matches the control hash. */
     List<Digest> strongParentDigests = List.of();
+
+    /** Once the parents are known, those that were not satisfied when last examined. */
+    @Nullable
+    List<UnitReference> unsatisfiedParents;
+
+    /** Until the parents are known, the creators whose slots had no known unit when last examined. */
+    final BitSet absentCreators = new BitSet();
+    /** True if every slot had a known unit when last examined, but the control hash differed. */
+    boolean hasHashMismatch;
 
     @Nullable
     Slot awaitedSlot;

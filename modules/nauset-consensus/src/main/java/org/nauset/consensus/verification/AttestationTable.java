@@ -22,12 +22,12 @@ final class AttestationTable {
         attesters = new SlotTable<>(validatorCount);
     }
 
-    /** Only a validator's first attestation per slot counts, which bounds invented digests. */
-    void addAttestation(int validator, UnitReference unit) {
+    /** Only a validator's first attestation per slot counts, which bounds invented digests. Returns true if it counts and the unit is attested. */
+    boolean addAttestation(int validator, UnitReference unit) {
         Attesters matching = null;
         for (Attesters known : attesters.getValues(unit.round(), unit.creator())) {
             if (known.validators().get(validator)) {
-                return;
+                return false;
             }
             if (known.unit().equals(unit)) {
                 matching = known;
@@ -38,10 +38,14 @@ final class AttestationTable {
             attesters.addValue(unit.round(), unit.creator(), matching);
         }
         matching.validators().set(validator);
+        return isAttested(unit, matching.validators());
     }
 
     boolean isAttested(UnitReference unit) {
-        BitSet validators = getAttesters(unit);
+        return isAttested(unit, getAttesters(unit));
+    }
+
+    private boolean isAttested(UnitReference unit, BitSet validators) {
         return validators.cardinality() + (validators.get(unit.creator()) ? 0 : 1) > faultBound;
     }
 

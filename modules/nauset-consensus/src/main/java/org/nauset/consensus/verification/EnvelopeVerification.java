@@ -118,10 +118,9 @@ public final class EnvelopeVerification {
         for (UnitReference unit : attestation.units()) {
             if (unit.round() >= graph.getCertifiedHeight() - ATTESTATION_ROUNDS
                     && unit.round() <= reachedRound + ATTESTATION_ROUNDS) {
-                attestations.addAttestation(peer, unit);
                 assignment.recordActivity(peer, nowMillis);
-                UnitVerdicts verdicts = findVerdicts(unit);
-                if (verdicts != null && !verdicts.isAllValid() && attestations.isAttested(unit)) {
+                UnitVerdicts verdicts = attestations.addAttestation(peer, unit) ? findVerdicts(unit) : null;
+                if (verdicts != null && !verdicts.isAllValid()) {
                     verdicts.markAllValid();
                 }
             }

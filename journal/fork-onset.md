@@ -41,6 +41,18 @@ so without a transferable permission the bound grows with each hop.
 **Cost.** An alert may now list several variants of a unit. For rounds that exist, a lying sender can get up to 500 + 8 n units per forker
 certified, against 500 before. Liars who exceed a quota cause two requests and an alert in series, once each per fork.
 
+## On hosts
+
+One run each, with the quota and other work: the worst window was 4.6 s at 150 validators, and 2.2 s with 21 forkers of 64. At 150, the
+median of the worst second was 2.3 s, and about seven honest hosts lagged. The one examined had lost a core to other virtual machines.
+
+Another run with 21 forkers stopped for 7 s. One validator was 35 rounds behind after a flood, and the muting made every quorum need it.
+Its quota ended three rounds above the certified height, below the fork, so it refused every variant, which cost about 2 s of the stop. The
+limit now follows the peers' pending units and the proof.
+
+A profile at 150 showed over 40% of the consensus thread in the fetcher's polls and in parent lookups. Each parent is now looked up only
+until it is satisfied. Neither change was timed by itself.
+
 ## Dropped
 
 | Change | Mix | Mix, `global` | Compared with |

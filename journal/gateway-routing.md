@@ -152,6 +152,11 @@ disruption ended that. A linear fit over 25 runs with random combinations gave t
 the timeout's bound, 0.27 s for resending overtaken envelopes after 600 ms, and 0.24 s for giving no credit for ambiguous copies. On 64 hosts with 21
 forkers and a stall of 2 s, the first second's p99 fell from 6.4 to 2.7 s at an equal median, one run each.
 
+On 150 hosts the rounds then took only 200 to 280 ms, which was no disruption by that rule. The window was 4.6 s at a median of 2.3 s, and
+three members with busy gateways refused 7,074 instructions. The model gave 3.4 to 3.5 s for such rounds, and rarely a refusal, so the cause is
+inferred. A slowdown by 2.2 times at the usual throughput now counts too, and late links keep their windows and take overflow. Together that
+gave 3.2 to 3.4 s, and took 0.4 s off the window after a stall of 3 s.
+
 **Mixed lies on `global` still miss 3 s:** 3.0 to 3.3 s over four seeds, and 3.5 s with 150 validators. An envelope at a censor needs the
 timeout of 1.05 s and then 1.5 to 1.95 s in rounds of 260 ms, and 0.9 s more if a valid copy that is never ordered holds it. Without such
 copies the window is 2.8 to 3.1 s. Against 3.2 to 3.4 s at the time, none of these was kept:

@@ -59,6 +59,8 @@ final class ClusterTiming {
 
     private double blockIntervalMillis = 150;
     private double usualIntervalMillis = 100;
+    private double usualFullness;
+    private long intervalSampleCount;
     /** The mean of a block's timestamp minus the local send time of its envelopes; NaN before the first sample. */
     private double clockOffsetMillis = Double.NaN;
 
@@ -134,7 +136,7 @@ final class ClusterTiming {
         return stallEndMillis;
     }
 
-    /** Records the end of a time without links or blocks, or blocks at under a third of their usual rate. */
+    /** Records the end of a time without links or blocks, or unusually slow blocks. */
     void recordDisruption(long nowMillis) {
         disruptionMillis = nowMillis;
     }
@@ -175,14 +177,23 @@ final class ClusterTiming {
         double spanMillis = (double) (header.timestampMillis() - intervalStartHeader.timestampMillis());
         if (spanMillis >= SMOOTHING_MILLIS / 2) {
             double sampleMillis = spanMillis / (header.height() - intervalStartHeader.height());
-            if (sampleMillis > Math.max(SLOW_BLOCK_MILLIS, 3 * usualIntervalMillis)) {
+            if (isSlowdown(sampleMillis)) {
                 recordDisruption(nowMillis);
             }
-            usualIntervalMillis +=
-                    Math.min(1, spanMillis / USUAL_SMOOTHING_MILLIS) * (sampleMillis - usualIntervalMillis);
+            double usualWeight =
+                    Math.max(1.0 / ++intervalSampleCount, Math.min(1, spanMillis / USUAL_SMOOTHING_MILLIS));
+            usualIntervalMillis += usualWeight * (sampleMillis - usualIntervalMillis);
+            usualFullness += usualWeight * (fullness - usualFullness);
             blockIntervalMillis += (Math.min(sampleMillis, 3 * blockIntervalMillis) - blockIntervalMillis) / 2;
             intervalStartHeader = header;
         }
+    }
+
+    /** Overload doubles the interval too, but it also raises the throughput. */
+    private boolean isSlowdown(double intervalMillis) {
+        double factor = intervalMillis / usualIntervalMillis;
+        return (factor > 3 && intervalMillis > SLOW_BLOCK_MILLIS)
+                || (factor > 2.2 && fullness < 1.5 * factor * usualFullness && !isClusterFull());
     }
 
     /** @param isOnlyCopy false if the envelope was resent, so that sentMillis is itself an estimate */

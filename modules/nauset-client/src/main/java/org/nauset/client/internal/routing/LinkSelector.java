@@ -147,6 +147,13 @@ final class LinkSelector {
         prepareTrial(nowMillis);
         runEndMillis = nowMillis + (timing.isHighLoad(nowMillis) ? HIGH_LOAD_RUN_MILLIS : RUN_MILLIS);
         runLink = selectReadyLink(envelope, null, nowMillis);
+        if (runLink == null && !isOrdered && timing.isRecovering(nowMillis) && !timing.isClusterFull()) {
+            // Slow blocks make honest links late, and a busy gateway needs their capacity.
+            runLink = pool.findNearest(link -> link.isSuspect()
+                    && isProven(link, nowMillis)
+                    && envelope.findCopy(link) == null
+                    && link.window.hasRoomForRun(nowMillis));
+        }
         if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);
         } else if (runLink == null
@@ -260,11 +267,12 @@ final class LinkSelector {
                 || isWithinBacklogShare(link, nowMillis);
     }
 
-    /** After a disruption, waiting for proofs costs more than a loss would, so a link gets up to twice an equal share. */
+    /** After a disruption, waiting for proofs costs more than a loss would, so a link gets an equal share; after an outage, two. */
     private boolean isWithinBacklogShare(Link link, long nowMillis) {
         return timing.isRecovering(nowMillis)
                 && !timing.isClusterFull()
-                && link.window.getInFlightBytes() * pool.countLinks(Link::isReady) < 2 * envelopes.getSizeBytes();
+                && link.window.getInFlightBytes() * pool.countLinks(Link::isReady)
+                        < (timing.isAfterOutage(nowMillis) ? 2 : 1) * envelopes.getSizeBytes();
     }
 
     private static boolean isNearer(Link link, Link other) {

@@ -183,7 +183,9 @@ final class LossDetector {
     private void markLate(Link link, long nowMillis) {
         if (link.isReady()) {
             link.transitionTo(Link.State.LATE, nowMillis);
-            link.window.reduceLimit(false, nowMillis);
+            if (!timing.isRecovering(nowMillis) || timing.isClusterFull()) {
+                link.window.reduceLimit(false, nowMillis);
+            }
             if (!link.isOnTrial && nowMillis - link.progressMillis >= timing.getTimeoutMillis() / 4) {
                 pool.requestStatuses(nowMillis);
             }

@@ -68,11 +68,16 @@ public final class LoadGenerator {
                 String request = "PUT /v1/instructions/" + key + "?wait_seconds=60 HTTP/1.1\r\nHost: localhost\r\n"
                         + "Authorization: Bearer " + token + "\r\nContent-Length: " + PAYLOAD_BYTES + "\r\n\r\n";
                 connection.socket.getOutputStream().write((request + createPayload(key)).getBytes(StandardCharsets.UTF_8));
-                while (!connection.reader.readLine().isEmpty()) {
-                    // The body, which is one line, follows the headers.
+                boolean isPersistent = true;
+                for (String line = connection.reader.readLine(); !line.isEmpty(); line = connection.reader.readLine()) {
+                    isPersistent &= !line.equals("Connection: close");
                 }
                 boolean isFinal = connection.reader.readLine().contains("\"status\":\"final\"");
-                idleConnections.addFirst(connection);
+                if (isPersistent) {
+                    idleConnections.addFirst(connection);
+                } else {
+                    connection.socket.close();
+                }
                 return isFinal;
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);

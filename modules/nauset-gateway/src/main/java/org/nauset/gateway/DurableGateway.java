@@ -35,7 +35,8 @@ public final class DurableGateway implements AutoCloseable {
 
     private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
     private static final Instant MAX_DEADLINE = Instant.parse("9999-12-31T23:59:59Z");
-    private static final Pattern KEY_FORMAT = Pattern.compile("[A-Za-z0-9._~:@+=-]{1,255}");
+    /** HTTP clients and proxies remove the path segments "." and "..". */
+    private static final Pattern KEY_FORMAT = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._~:@+=-]{1,255}");
 
     private final JournalWorker worker;
     private final int maxPayloadBytes;
@@ -127,7 +128,7 @@ public final class DurableGateway implements AutoCloseable {
             Request.Kind kind, String key, Bytes payload, @Nullable Instant deadline) {
         if (!KEY_FORMAT.matcher(key).matches()) {
             return rejectArgument(
-                    "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-");
+                    "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
         }
         Request request = new Request(
                 kind, key, payload, EntryLeaf.computePayloadDigest(payload), deadline, new GuardedFuture<>());

@@ -80,6 +80,7 @@ abstract class DurableGatewayContract {
         assertThatThrownBy(() -> waitForResult(second.submit("k", createPayload(1))))
                 .hasCauseInstanceOf(KeyConflictException.class);
         assertRefused(second.find("K"), ErrorCode.NOT_FOUND);
+        assertRefused(second.find(".."), ErrorCode.MALFORMED);
         // An equal payload under another key is another payment, and an intact journal needs no fence.
         assertThat(waitForOutcome(second.submit("other", createPayload(0)))
                         .receipt()

@@ -82,7 +82,10 @@ public final class GatewayCommand {
                 .withKeyRetention(Duration.ofHours(options.keyRetentionHours));
         ClientConfig config = ClientConfig.read(options.configOption.getFile());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
-        try (GatewayServer server = new GatewayServer(NetworkAddress.parse(options.listenAddress), options.tlsFiles);
+        try (GatewayServer server = new GatewayServer(
+                        NetworkAddress.parse(options.listenAddress),
+                        options.tlsFiles,
+                        GatewayServer.MAX_CONNECTION_COUNT);
                 ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             BearerToken token = BearerToken.readOrCreate(options.stateDirectory);

@@ -40,6 +40,10 @@ final class GatewayHandler extends Handler.Abstract {
     static boolean handleProtocolError(Request request, Response response, Callback callback) {
         String message = Objects.toString(
                 request.getAttribute(ErrorHandler.ERROR_MESSAGE), HttpStatus.getMessage(response.getStatus()));
+        if (request.getAttribute(ErrorHandler.ERROR_EXCEPTION) instanceof Throwable failure
+                && failure.getCause() != null) {
+            message += ": " + failure.getCause().getMessage();
+        }
         sendReply(HttpReply.createError(response.getStatus(), message), response, callback);
         return true;
     }

@@ -8,13 +8,17 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -25,16 +29,20 @@ import org.nauset.protocol.file.NetworkAddress;
 /** The HTTP/1.1 listener. Each request runs on a virtual thread. */
 final class GatewayServer implements AutoCloseable {
     /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
-    private static final int MAX_CONNECTION_COUNT = 16_384;
+    static final int MAX_CONNECTION_COUNT = 16_384;
     /** Above the longest wait of a request. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     private final Server server;
     private final ServerConnector connector;
     private final String url;
+    /** Above this count, a response closes its connection, so that idle ones cannot keep new callers waiting. */
+    private final int maxPersistentCount;
 
     /** Binds address. Connections wait until {@link #startServing}. */
-    GatewayServer(NetworkAddress address, GatewayCommand.@Nullable TlsFiles tlsFiles) throws IOException {
+    GatewayServer(NetworkAddress address, GatewayCommand.@Nullable TlsFiles tlsFiles, int maxConnectionCount)
+            throws IOException {
+        maxPersistentCount = maxConnectionCount * 3 / 4;
         InetSocketAddress resolved = address.resolveAddress();
         if (resolved.isUnresolved()) {
             throw new CommandException("listen=" + address + ": the host is unknown");
@@ -59,9 +67,9 @@ final class GatewayServer implements AutoCloseable {
         connector.setHost(resolved.getAddress().getHostAddress());
         connector.setPort(address.port());
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-        connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
+        connector.setAcceptQueueSize(maxConnectionCount);
         server.addConnector(connector);
-        server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
+        server.addBean(new NetworkConnectionLimit(maxConnectionCount, server));
         try {
             connector.open();
         } catch (IOException exception) {
@@ -73,7 +81,15 @@ final class GatewayServer implements AutoCloseable {
     }
 
     void startServing(Handler handler) throws Exception {
-        server.setHandler(handler);
+        server.setHandler(new Handler.Wrapper(handler) {
+            @Override
+            public boolean handle(Request request, Response response, Callback callback) throws Exception {
+                if (connector.getConnectedEndPoints().size() > maxPersistentCount) {
+                    response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+                }
+                return super.handle(request, response, callback);
+            }
+        });
         server.setErrorHandler(GatewayHandler::handleProtocolError);
         server.start();
     }

@@ -35,7 +35,7 @@ final class InstructionResource {
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int JOURNAL_TIMEOUT_SECONDS = 10;
     /** A client that sends its whole body before it reads would get a reset in place of the 413. */
-    private static final long MAX_DISCARDED_BYTES = 16 << 20;
+    private static final long MAX_DISCARDED_BYTES = 1 << 30;
 
     record InstructionBody(
             String idempotencyKey,

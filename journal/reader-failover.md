@@ -67,4 +67,21 @@ Three runs each, without a violation; times in ms.
 | Free to choose | 1,508, 1,216, 2,189 | 3,217, 2,408, 6,184 | 3,217, 2,408, 5,265 | All 132 followed the order |
 | Pinned to one validator | 2,068, 2,258, 1,039 | 4,203, 5,071, 2,575 | 4,203, 5,911, 4,938 | 128 followed it; 4 reported `OVERLOADED` for `entry_streams` |
 
-No reader stayed silent, so nothing was changed. A read with a timeout below those waits still returns null without an error.
+No reader stayed silent, but a read with a timeout below those waits returned null without an error, as for an idle cluster.
+`getLastError` now reports every timeout unless a responsive source has supplied all that is known to be final.
+
+## A pinned reader
+
+Pinned to one validator 143 ms away, a reader got 60,000 entries/s on hosts: one connection's TCP window. It now treats up to 10
+connections to that validator as the sources of ranges, without races, and only while it is far behind a distant one. Larger socket buffers
+would need `sysctl` on both hosts, and permanent connections would use up a key's limit of 32. The simulation reads over 200,000 entries/s. On a
+machine with a load average of 75, one lab run caught up 250 MB in 5.4 s, including the connection set-up.
+
+## Watermark and starting points
+
+Streaming empty blocks would have changed the entry stream, and would trust one source for liveness. The status polls already carry the
+newest checkpoint of f + 1 validators, also of release 0.1.0, so the watermark costs one pairing check per idle block. On four idle
+validators it was 1.6 to 1.8 s behind the clock; a cycle had closed 49 s late in a prototype run.
+
+A client could find a time by a binary search over `ReadEntries`, but would download about 30 blocks in as many round trips. The validator
+searches instead, and two adjacent checkpoints prove its answer.

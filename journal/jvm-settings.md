@@ -86,7 +86,8 @@ every round waits for the slowest host. The guess was that too much survived. Bu
 threads used 80 ms of user time and 240 ms of system time: they copied into pages that had never been used.
 
 **Decision.** `HeapPreToucher` keeps 1/24 of the heap resident ahead of the old regions, and as much ahead of the survivor regions. It
-starts after the validator has, and costs 256 MiB of resident memory and, in one measurement, 1.5 s of CPU time.
+starts after the validator has, and costs 256 MiB of resident memory and, in one measurement, 1.5 s of CPU time. From 25 s on it keeps
+1/6 of the heap ahead of the old regions, for the onset of lies at 150 validators; that gain has not been measured by itself.
 
 **Method.** Four validators at 20,000/s with 600 gateways, each JVM sized for four processors but not pinned, on 32 vCPUs with a load
 average of 60 to 110. Means over the first two young collections under load, one figure per run. Only the system time is reliable.

@@ -26,6 +26,11 @@ final class HeapPreToucher {
     /** The distance kept ahead of each generation is 1/24 of the heap: 128 MiB of 3 GiB. */
     private static final int HEADROOM_DIVISOR = 24;
 
+    /** Added after the warm-up, because at the onset of lies the heap of one of 150 validators grows by 340 MB at once. */
+    private static final int OLD_RESERVE_HEADROOM_COUNT = 3;
+
+    private static final long WARM_UP_MILLIS = 25_000;
+
     /** One huge page. A call holds the process's memory map lock, so it must be short. */
     private static final long CHUNK_BYTES = 2 << 20;
 
@@ -101,7 +106,9 @@ final class HeapPreToucher {
                 return;
             }
             while (true) {
-                toucher.touchPages(getUsedBytes("G1 Old Gen"), getUsedBytes("G1 Survivor Space"));
+                boolean isWarm = ManagementFactory.getRuntimeMXBean().getUptime() > WARM_UP_MILLIS;
+                long reserveBytes = isWarm ? OLD_RESERVE_HEADROOM_COUNT * toucher.headroomBytes : 0;
+                toucher.touchPages(getUsedBytes("G1 Old Gen") + reserveBytes, getUsedBytes("G1 Survivor Space"));
                 Thread.sleep(POLL_INTERVAL);
             }
         } catch (JMException failure) {

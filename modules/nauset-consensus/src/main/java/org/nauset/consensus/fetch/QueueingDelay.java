@@ -4,13 +4,14 @@ import java.util.Arrays;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Estimates how long a parent may be queued on this validator's link after its child has arrived. It is the longer of two
  * terms (journal/slow-links.md):
  *
  * <ul>
- *   <li>The delay that more than f creators' parents have had. Only admitted children and the creators' own copies
+ *   <li>The delay that more than f creators' parents have had. Only admitted units and the creators' own copies
  *       count, so neither f liars nor a fetched backlog can raise it.
  *   <li>The rest of a drain period. It follows a stall and lasts as long, which a link of twice the load needs for the
  *       stall's envelopes. Waiting within it is no stall, so liars can at most double one.
@@ -61,12 +62,19 @@ final class QueueingDelay {
             long sampleMillis = parent == null || parent.getArrival().sourcePeer() != creator
                     ? 0
                     : parent.getArrival().receivedMillis() - receivedMillis;
-            if (sampleMillis > getSampleMillis(creator)) {
-                delaysMillis[creator] = sampleMillis;
-                sampleRounds[creator] = graph.getQuorumRound();
-            }
+            recordSample(creator, sampleMillis);
         });
         updateMeasurement();
+    }
+
+    /** Call when a creator's own copy arrives after another. Otherwise fetching would hide the queue that makes it needless. */
+    void recordOvertakenUnit(UnitReference reference) {
+        AdmittedUnit unit = graph.findUnit(reference);
+        if (unit != null) {
+            recordSample(
+                    reference.creator(),
+                    context.getNowMillis() - unit.getArrival().receivedMillis());
+        }
     }
 
     /** 0 unless this validator's link or consensus thread has a queue. */
@@ -77,6 +85,13 @@ final class QueueingDelay {
     /** The delay of a message that is awaited from startMillis on. */
     long getDelayMillis(long startMillis) {
         return Math.max(Math.min(MAX_DELAY_MILLIS, LARGEST_UNIT_FACTOR * measuredMillis), drainedMillis - startMillis);
+    }
+
+    private void recordSample(int creator, long sampleMillis) {
+        if (sampleMillis > getSampleMillis(creator)) {
+            delaysMillis[creator] = sampleMillis;
+            sampleRounds[creator] = graph.getQuorumRound();
+        }
     }
 
     private void updateMeasurement() {

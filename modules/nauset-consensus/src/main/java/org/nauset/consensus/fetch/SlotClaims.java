@@ -24,6 +24,8 @@ final class SlotClaims {
     /** At most one claim per slot and peer. */
     private final Map<Slot, List<Claim>> claimsBySlot = new HashMap<>();
 
+    private long nextExpiryMillis = Long.MIN_VALUE;
+
     /** @param isCurrent tests whether a request that was sent at this time has not timed out */
     SlotClaims(LongPredicate isCurrent) {
         this.isCurrent = isCurrent;
@@ -52,6 +54,10 @@ final class SlotClaims {
 
     /** Forgets the slots that nobody has been asked for recently. */
     void expireSlots(long nowMillis) {
+        if (nowMillis < nextExpiryMillis) {
+            return;
+        }
+        nextExpiryMillis = nowMillis + FAILURE_LIFETIME_MILLIS / 4;
         claimsBySlot
                 .values()
                 .removeIf(claims -> claims.stream()

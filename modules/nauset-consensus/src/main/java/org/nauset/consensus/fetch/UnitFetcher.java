@@ -114,14 +114,15 @@ public final class UnitFetcher {
         if (message.strongParentDigests().isEmpty()) {
             sources.get(peer).broadcastMillis = ports.clock().getMonotonicMillis();
             withholding.recordBroadcast(peer, message.unit().getHeader());
+            if (!isNew && peer == message.unit().getHeader().creator()) {
+                queueingDelay.recordOvertakenUnit(message.unit().getReference());
+            }
         } else {
             sources.get(peer).hasProgress |= isNew;
             backlog.recordDelivery(peer, message.unit().getHeader().round(), isNew);
         }
         relays.observeUnit(peer, message, isNew);
-        if (isNew
-                && queueingDelay.getMeasuredMillis() <= FETCH_DELAY_MILLIS
-                && peer == message.unit().getHeader().creator()) {
+        if (isNew && !hasOwnQueue() && peer == message.unit().getHeader().creator()) {
             relays.collectCandidates(message.unit().getHeader());
         }
     }
@@ -155,8 +156,8 @@ public final class UnitFetcher {
             nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
             claims.expireSlots(nowMillis);
             Collection<Integer> peers = listPeersWithOverdueUnits(nowMillis);
-            // Copies of queued units would keep a slow link full.
-            int backlogPeer = backlog.isLinkSlow() && isOldestParentQueued(nowMillis)
+            // Copies of queued units would keep a slow link or a busy processor full.
+            int backlogPeer = (backlog.isLinkSlow() || hasOwnQueue()) && isOldestParentQueued()
                     ? BacklogFetch.NO_PEER
                     : backlog.selectSource(peers);
             if (peers.remove(backlogPeer)) {
@@ -235,16 +236,26 @@ public final class UnitFetcher {
         int creator = slot.creator();
         return slot.round() > pendingUnits.getNewestDirectRound(creator)
                 && creator != ownIndex
-                && !withholding.isWithheld(slot)
-                && !relays.isLate(creator)
+                && (hasOwnQueue() && isQueued(slot)
+                        ? !withholding.isSuspected(creator)
+                        : !withholding.isWithheld(slot) && !relays.isLate(creator))
                 && ports.network().getSendCapacityBytes(creator) > 0;
     }
 
-    /** True if the oldest pending unit lacks only parents whose creators are still delivering earlier units. */
-    private boolean isOldestParentQueued(long nowMillis) {
+    /** True if the oldest pending unit lacks only queued parents. */
+    private boolean isOldestParentQueued() {
         return resolver.findMissingParents(pendingUnits.listUnits().getFirst()).absentSlots().stream()
-                .allMatch(slot -> slot.round() > withholding.getDeliveredRound(slot.creator())
-                        && nowMillis < sources.get(slot.creator()).broadcastMillis + SILENCE_MILLIS);
+                .allMatch(this::isQueued);
+    }
+
+    /** True if the slot's creator is still delivering earlier units. */
+    private boolean isQueued(Slot slot) {
+        return slot.round() > withholding.getDeliveredRound(slot.creator())
+                && ports.clock().getMonotonicMillis() < sources.get(slot.creator()).broadcastMillis + SILENCE_MILLIS;
+    }
+
+    private boolean hasOwnQueue() {
+        return queueingDelay.getMeasuredMillis() > FETCH_DELAY_MILLIS;
     }
 
     private void requestBacklog(int peer, long nowMillis) {

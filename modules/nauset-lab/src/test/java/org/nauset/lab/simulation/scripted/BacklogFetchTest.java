@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -105,6 +106,28 @@ class BacklogFetchTest {
         cluster.runFor(100);
 
         assertThat(fetchedBytes).isBetween(minBytes, maxBytes);
+    }
+
+    /** A busy validator reads its connections unevenly, so the units on some are many rounds ahead of their parents. */
+    @Test
+    void unitsThatWaitInTheOwnQueuesAreNotFetched() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 22;
+            script.delayModel = (sender, recipient) -> 5_000 + (recipient == 0 ? 33_000L * sender : 0);
+        });
+        cluster.runFor(1000);
+        List<UnitMessage> copies = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message
+                    && message.unit().getHeader().creator() != delivery.sender()) {
+                copies.add(message);
+            }
+        });
+
+        cluster.runFor(3000);
+
+        // Of 1,260 units.
+        assertThat(copies.size()).isLessThan(130);
     }
 
     private ScriptedCluster createCluster(List<Fault> lies) {

@@ -76,8 +76,10 @@ public final class Synchronizer {
      */
     private static final long SNAPSHOT_WAIT_MILLIS = 3000;
 
-    /** The envelopes that an epoch's end has queued again are final within this time, so backfill waits for it. */
-    private static final long BOUNDARY_MILLIS = 3000;
+    /** Many validators may join at once, and their code is not compiled yet, so backfill starts slowly in a new epoch. */
+    private static final long BOUNDARY_MILLIS = 30_000;
+    /** A throttled backfill starts one download in this time.  */
+    private static final long THROTTLED_INTERVAL_MILLIS = 1000;
 
     private static final long POLL_INTERVAL_MILLIS = 50;
     /** Eight replies of 2 MiB per round trip of 100 ms exceed the disk's rate. */
@@ -112,7 +114,8 @@ public final class Synchronizer {
     private long behindSinceMillis;
     private long farBehindSinceMillis = Long.MAX_VALUE;
     private long snapshotRetryMillis = Long.MIN_VALUE;
-    private long backfillStartMillis = Long.MIN_VALUE;
+    private long throttledUntilMillis = Long.MIN_VALUE;
+    private long nextBackfillMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
 
     public Synchronizer(
@@ -137,12 +140,8 @@ public final class Synchronizer {
         backfill.refreshStatus();
         replayedHeight = chain.getCertifiedHeight();
         behindSinceMillis = context.getNowMillis();
-        // Many validators may join at once, and their sources need their capacity for the newest blocks.
-        if (context.getOwnIndex() < 0) {
-            backfillStartMillis = Long.MAX_VALUE;
-        } else if (replayedHeight > 0
-                && replayedHeight == context.cluster().getEpoch().startHeight()) {
-            backfillStartMillis = context.getNowMillis() + BOUNDARY_MILLIS;
+        if (replayedHeight > 0 && replayedHeight == context.cluster().getEpoch().startHeight()) {
+            throttledUntilMillis = context.getNowMillis() + BOUNDARY_MILLIS;
         }
     }
 
@@ -337,9 +336,19 @@ public final class Synchronizer {
         }
         boolean isCatchingUp =
                 isFarBehind() || chain.getCertifiedHeight() < Math.min(targetHeight, peerHeights.getClusterHeight());
-        if (!isCatchingUp && !hasUnitsInFlight() && context.getNowMillis() >= backfillStartMillis) {
-            boolean isBusy = isLagging() || backlogBytes > MAX_BACKFILL_BACKLOG_BYTES;
-            backfill.startDownloads(isBusy ? 1 : MAX_BACKFILL_DOWNLOADS);
+        // A joining validator's sources need their capacity for the newest blocks.
+        if (!isCatchingUp && !hasUnitsInFlight() && context.getOwnIndex() >= 0) {
+            startBackfill(backlogBytes);
+        }
+    }
+
+    private void startBackfill(long backlogBytes) {
+        long nowMillis = context.getNowMillis();
+        if (nowMillis >= throttledUntilMillis && !isLagging()) {
+            backfill.startDownloads(backlogBytes > MAX_BACKFILL_BACKLOG_BYTES ? 1 : MAX_BACKFILL_DOWNLOADS);
+        } else if (nowMillis >= nextBackfillMillis) {
+            nextBackfillMillis = nowMillis + THROTTLED_INTERVAL_MILLIS;
+            backfill.startDownloads(1);
         }
     }
 
@@ -392,8 +401,8 @@ public final class Synchronizer {
         }
         LongPredicate isNeeded = height -> !waitingBlocks.containsKey(height)
                 && running.stream()
-                        .noneMatch(download -> download.coversHeight(height)
-                                && !((height == nextHeight || state == State.OBSERVING) && needsHedge(download)));
+                        .noneMatch(download ->
+                                download.coversHeight(height) && !(height == nextHeight && needsHedge(download)));
         long[] heights = LongStream.rangeClosed(nextHeight, lastHeight)
                 .dropWhile(isNeeded.negate())
                 .takeWhile(isNeeded)

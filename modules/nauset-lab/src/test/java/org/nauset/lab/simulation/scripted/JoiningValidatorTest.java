@@ -51,7 +51,7 @@ class JoiningValidatorTest {
     }
 
     @Test
-    void backfillBeginsAFewSecondsAfterTheBoundary() {
+    void backfillBeginsSlowlyAtTheBoundary() {
         cluster.runFor(4000);
         List<BlockRequest> requests = new ArrayList<>();
         cluster.recordBlockRequests(VOTER_COUNT, requests);
@@ -59,9 +59,9 @@ class JoiningValidatorTest {
         cluster.startValidator(STOPPED_INDEX);
         changes.completeChange(start);
 
-        cluster.runFor(2500);
-
         assertThat(requests).isNotEmpty().allMatch(request -> request.firstHeight() > 60);
+        cluster.runFor(2500);
+        assertThat(requests).filteredOn(request -> request.firstHeight() <= 80).hasSizeBetween(1, 3);
         cluster.waitForIdenticalBlocks(5);
     }
 

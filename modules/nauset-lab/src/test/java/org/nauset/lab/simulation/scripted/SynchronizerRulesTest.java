@@ -128,6 +128,8 @@ class SynchronizerRulesTest {
         runWithClaims(12_000);
 
         assertThat(listSent(SnapshotRequest.class).isEmpty()).isNotEqualTo(isRequested);
+        assertThat(listSent(BlockRequest.class).stream().anyMatch(request -> request.firstHeight() > 40))
+                .isEqualTo(isRequested);
     }
 
     @ParameterizedTest
@@ -150,9 +152,12 @@ class SynchronizerRulesTest {
         startCluster(4, 1000, IS_UNIT);
         cluster.runFor(10_500);
 
-        claimHeight(200, 100);
+        Arrays.fill(claimedHeights, 200);
+        IntStream.range(1, 4).forEach(this::sendClaim);
+        cluster.waitUntil("a request", () -> !listSent(BlockRequest.class).isEmpty());
+        cluster.runFor(25);
 
-        assertThat(getHeight()).isGreaterThan(100);
+        assertThat(listSent(BlockRequest.class)).hasSizeGreaterThan(3);
     }
 
     @Test
@@ -176,7 +181,7 @@ class SynchronizerRulesTest {
 
     /** After the snapshot, the validator is current, lags without a stall, or is far behind. */
     @ParameterizedTest
-    @CsvSource({"100, 6", "110, 1", "130, 0"})
+    @CsvSource({"100, 6", "110, 1", "200, 0"})
     void backfillYieldsToNewerBlocks(long height, int expectedCount) {
         startCluster(13, 100, IS_UNIT.or(IS_BLOCK));
         cluster.runFor(5500);
@@ -187,6 +192,7 @@ class SynchronizerRulesTest {
         cluster.runFor(200);
         sent.clear();
 
+        lossFilter = IS_UNIT.or(SnapshotReply.class::isInstance).or(message -> isBlockUpTo(message, 100));
         claimHeight(height, 400);
 
         assertThat(listSent(BlockRequest.class))
@@ -196,11 +202,7 @@ class SynchronizerRulesTest {
 
     @Test
     void backfillRunsOneDownloadWhileTheDiskIsBehind() {
-        startCluster(
-                4,
-                100,
-                IS_UNIT.or(message -> message instanceof BlockReply reply
-                        && reply.parts().getFirst().checkpoint().header().height() <= 100));
+        startCluster(4, 100, IS_UNIT.or(message -> isBlockUpTo(message, 100)));
         cluster.runFor(5500);
         cluster.runByteLoad(2000, 6000, List.of(1, 2, 3));
         pausePeers();
@@ -235,8 +237,7 @@ class SynchronizerRulesTest {
         cluster.runByteLoad(11_000, 6000, List.of(1, 2, 3));
         pausePeers();
         long nextHeight = getHeight() + 1;
-        lossFilter = IS_UNIT.or(message -> message instanceof BlockReply reply
-                && reply.parts().getFirst().checkpoint().header().height() == nextHeight);
+        lossFilter = IS_UNIT.or(message -> isBlockUpTo(message, nextHeight));
 
         claimHeight(cluster.getReportedHeight(), 20_000);
 
@@ -388,6 +389,13 @@ class SynchronizerRulesTest {
                 .filter(delivery -> delivery.message() instanceof SnapshotRequest)
                 .map(Delivery::recipient)
                 .toList();
+    }
+
+    private static boolean isBlockUpTo(PeerMessage message, long height) {
+        return message instanceof BlockReply reply
+                && reply.parts().stream()
+                        .limit(1)
+                        .allMatch(part -> part.checkpoint().header().height() <= height);
     }
 
     private static boolean isUnitInRounds(PeerMessage message, long firstRound, long lastRound) {

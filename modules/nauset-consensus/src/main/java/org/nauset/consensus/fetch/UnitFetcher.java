@@ -234,11 +234,13 @@ public final class UnitFetcher {
     /** False for a parent that its creator does not send, and for a parent list, which is awaited as a slot of round 0. */
     private boolean isInFlight(Slot slot) {
         int creator = slot.creator();
+        // Behind an own queue every creator looks late, so only a gap is evidence.
+        boolean isWithheld = (hasOwnQueue() && isQueued(slot))
+                ? withholding.isSuspected(creator)
+                : (withholding.isWithheld(slot) || relays.isLate(creator));
         return slot.round() > pendingUnits.getNewestDirectRound(creator)
                 && creator != ownIndex
-                && (hasOwnQueue() && isQueued(slot)
-                        ? !withholding.isSuspected(creator)
-                        : !withholding.isWithheld(slot) && !relays.isLate(creator))
+                && !isWithheld
                 && ports.network().getSendCapacityBytes(creator) > 0;
     }
 

@@ -334,10 +334,9 @@ public final class Synchronizer {
                 }
             }
         }
-        boolean isCatchingUp =
-                isFarBehind() || chain.getCertifiedHeight() < Math.min(targetHeight, peerHeights.getClusterHeight());
+
         // A joining validator's sources need their capacity for the newest blocks.
-        if (!isCatchingUp && !hasUnitsInFlight() && context.getOwnIndex() >= 0) {
+        if (!hasUnitsInFlight() && context.getOwnIndex() >= 0) {
             startBackfill(backlogBytes);
         }
     }

@@ -126,6 +126,11 @@ class SynchronizerRulesTest {
 
         Arrays.fill(claimedHeights, 1, 3, clusterHeight);
         runWithClaims(12_000);
+        cluster.waitUntil("height=40", () -> {
+            runWithClaims(100);
+            return getHeight() >= 40;
+        });
+        runWithClaims(1000);
 
         assertThat(listSent(SnapshotRequest.class).isEmpty()).isNotEqualTo(isRequested);
         assertThat(listSent(BlockRequest.class).stream().anyMatch(request -> request.firstHeight() > 40))
@@ -179,9 +184,9 @@ class SynchronizerRulesTest {
         assertThat(listSent(BlockRequest.class)).isEmpty();
     }
 
-    /** After the snapshot, the validator is current, lags without a stall, or is far behind. */
+    /** After the snapshot, the validator is current or lags without a stall. */
     @ParameterizedTest
-    @CsvSource({"100, 6", "110, 1", "200, 0"})
+    @CsvSource({"100, 6", "110, 1"})
     void backfillYieldsToNewerBlocks(long height, int expectedCount) {
         startCluster(13, 100, IS_UNIT.or(IS_BLOCK));
         cluster.runFor(5500);

@@ -68,6 +68,43 @@ subscription took 88 KB/s of the spare 120, because nothing cancelled it while f
 A review found that a liar could hold the snapshot request for 72 s by sending 20 KB/s of other frames. Outside backfill, received bytes now
 earn more than 1.5 s only while several sources are slow.
 
+## Restarts on hosts
+
+In the promise check, 6 of 16 restarts voted after 10 to 16 s. The logs divide that time as follows.
+
+| Stage | Seconds | Change |
+|---|---|---|
+| JVM start and log replay | 2.3 to 3.7 | None |
+| The snapshot | 0.6 to 1.4; once 4.6 | A second peer is asked after 600 ms of silence |
+| 30 to 50 blocks after the snapshot, in cold code | 2.5 to 4 | The next snapshot replaces them if it skips 24 more missed blocks than held ones |
+| The units of peers that had connected later | Under 1, or 2 to 9 | [Backlog fetch](backlog-fetch.md) |
+
+In one later run without liars, six restarts voted after about 6 to 9 s. The changes were not measured singly on hosts. In cold starts on hosts
+shared with a load generator, 2 to 4 validators of 64 fell over 24 blocks behind, and one downloaded 3 blocks a second. No quorum waited for them.
+The guess is that the background workers starved, so such blocks now use the critical ones.
+
+## Rules without a test
+
+Of 52 single removals of a condition from `Synchronizer`, 30 failed no catch-up test. `SynchronizerRulesTest` writes the statuses that one validator
+receives, and now has a case for each that remains. Deleted as redundant: a second bound on a stall's target, repeated checks for a slow link,
+and the pause of backfill during catch-up.
+
+## Joining validators
+
+Simulated with 31 validators and 42 joining ones at six sites. The lag is the highest of any joiner, in blocks.
+
+| Version | 15 MB/s, for 3 s | Nine silent sources | Statuses per source and second |
+|---|---|---|---|
+| Every source announces every block; requests every 50 ms; 16 MiB/s per source | 18, and growing | 33 | 924 |
+| Eight rotating announcers; a request at once; 48 MiB/s (kept, measured together) | 4 | 13 | 364 |
+| Also repeat all overdue requests, not only the next block's | 4 | 13 | 364 |
+
+Long polling was not built: it would save half of a round trip, and a liar could hold a poll unnoticed.
+
+On hosts, 86 joiners stayed about one block behind. After the boundary, one of them ran 4 to 7 rounds a second against the cluster's 9, because it had
+never run the DAG's code and its host had no idle core. When 49 others were killed, the cluster waited 6 s for it. Backfill took about 0.25 cores of
+it, so it is now throttled for 30 s. The cold code remains.
+
 ## Rejected, without being built
 
 | Option | Reason |
@@ -79,9 +116,7 @@ earn more than 1.5 s only while several sources are slow.
 
 ## Still open
 
-- The rejoin at a snapshot is shown only in simulation.
-- With the final code, one of seven parallel runs of the slow-link test, on an overloaded machine, needed 50 s where 40 are allowed. Earlier
-  traces show about 0.5 MB of fetched units per peer, requested just after the reconnection, before the statuses reveal the lag.
+- The rejoin at a snapshot after an overflow is shown only in simulation.
 - A validator that is not far behind requests the next block again after 2.1 s even if it is arriving, because the cluster may be waiting
   for it and a liar could otherwise stretch one reply over a minute.
 - Five liars that are asked at the same time can fake a slow link while honest replies are small. If f validators also report low heights,

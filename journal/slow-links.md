@@ -35,3 +35,7 @@ f creators have large units, those are still fetched once the drain period has e
 On four real processes, with 300 kB/s over a link of 600 kB/s and a busy machine, p99 was 3,180 ms before the last change and 3,218 ms
 after it, with no refusal. The aim was 3,000. The pause and the transfer of its backlog take about 2.6 s of that; only smaller units would
 finalize the oldest instructions sooner.
+
+**Smaller units after a stall.** After 1.5 s without a unit, the next one now takes an eighth of the queue, and each further one a tenth more. The
+same real test, on a busy machine and not alternated, then gave 2,674, 2,670 and 2,693 ms against 3,299, 3,233 and 3,321. With the earlier rule for
+block time, six runs gave 2,436 to 3,148.

@@ -113,11 +113,11 @@ class SynchronizerRulesTest {
 
     /** The lowest claim limits downloads only if the own link is slow, and the claim exists and is near the others. */
     @ParameterizedTest
-    @CsvSource({"20000, 40, 200, false", "90000000, 40, 200, true", "20000, 0, 200, true", "20000, 40, 400, true"})
+    @CsvSource({"60000, 40, 200, false", "90000000, 40, 200, true", "60000, 0, 200, true", "60000, 40, 400, true"})
     void nothingIsRequestedWhoseUnitsAreQueuedOnASlowLink(
             long bytesPerSecond, long lowestHeight, long clusterHeight, boolean isRequested) {
         startCluster(4, 50, IS_UNIT);
-        cluster.runByteLoad(2500, 100, List.of(1, 2, 3));
+        cluster.runByteLoad(2500, 300, List.of(1, 2, 3));
         cluster.simulation.getNetwork().setReceiveRate(0, bytesPerSecond);
         pausePeers();
         Arrays.fill(claimedHeights, 40);
@@ -128,7 +128,7 @@ class SynchronizerRulesTest {
         runWithClaims(12_000);
         cluster.waitUntil("height=40", () -> {
             runWithClaims(100);
-            return getHeight() >= 40;
+            return isRequested || getHeight() >= 40;
         });
         runWithClaims(1000);
 

@@ -96,15 +96,22 @@ public final class ShareCombiner {
                         group.stream().map(share -> share.value().toByteArray()).toList()))
                 .flatMap(List::stream)
                 .toList();
-        List<Share> invalidShares = (suspects.isEmpty() ? shares : suspects)
-                .stream()
-                        .filter(share -> !getShareKey(share)
-                                .verify(message, share.value().toByteArray()))
-                        .toList();
+        List<Share> invalidShares = selectInvalidShares(message, suspects);
+        if (invalidShares.isEmpty()) {
+            // The errors have cancelled. Suspects may still exist, because valid shares fail if their sum is zero.
+            invalidShares = selectInvalidShares(message, shares);
+        }
         if (invalidShares.isEmpty()) {
             throw new IllegalStateException("valid shares do not combine: the genesis share keys and group key differ");
         }
         return invalidShares;
+    }
+
+    private List<Share> selectInvalidShares(byte[] message, List<Share> shares) {
+        return shares.stream()
+                .filter(share ->
+                        !getShareKey(share).verify(message, share.value().toByteArray()))
+                .toList();
     }
 
     private VerifyingKey getShareKey(Share share) {

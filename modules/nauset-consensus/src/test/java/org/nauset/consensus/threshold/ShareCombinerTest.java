@@ -2,11 +2,14 @@ package org.nauset.consensus.threshold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,6 +24,7 @@ import org.nauset.consensus.crypto.ThresholdKey;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.protocol.crypto.BlsKeys;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -74,6 +78,41 @@ class ShareCombinerTest {
         assertThat(signatures)
                 .singleElement()
                 .matches(signature -> key.groupKey().verify(message, signature.toByteArray()));
+    }
+
+    /** The last dealer of a resharing can choose its colluders' shares. */
+    @Test
+    void swappedSharesAreFoundBesideAGroupOfValidSharesWhoseSumIsZero() {
+        // The shares of signers 0, 2, 4 and 6, which form the first group, are -20, -12, 4 and 28.
+        List<SigningKey> keysByCoordinate = IntStream.rangeClosed(0, 9)
+                .mapToObj(coordinate -> BlsKeys.createSigningKey(HexFormat.of()
+                        .parseHex(String.format(
+                                Locale.ROOT,
+                                "%064x",
+                                BigInteger.valueOf(coordinate)
+                                        .pow(2)
+                                        .subtract(BigInteger.valueOf(21))
+                                        .mod(BlsKeys.GROUP_ORDER)))))
+                .toList();
+        List<VerifyingKey> publicKeys = keysByCoordinate.stream()
+                .map(signingKey -> BlsKeys.decodeVerifyingKey(signingKey.getPublicKey()))
+                .toList();
+        byte[] message = {1};
+        List<Bytes> signatures = new ArrayList<>();
+        ShareCombiner.Collector collector = createCombiner(
+                        new ThresholdKey(7, publicKeys.getFirst(), publicKeys.subList(1, 10)))
+                .createCollector(message, signatures::add);
+
+        for (int signer = 0; signer < 9; signer++) {
+            int owner = signer == 1 || signer == 3 ? 4 - signer : signer;
+            collector.addShare(
+                    signer, Bytes.wrap(keysByCoordinate.get(owner + 1).sign(message)));
+        }
+        runTasks();
+
+        assertThat(offenders.stream()).containsExactly(1, 3);
+        assertThat(signatures)
+                .containsExactly(Bytes.wrap(keysByCoordinate.getFirst().sign(message)));
     }
 
     /** A liar's share is a valid share of another message. */

@@ -426,8 +426,13 @@ public final class ConsensusCore implements EpochCore {
     private void handleForkProof(ForkProof proof) {
         if (!forks.isMuted(proof.getForker())) {
             forks.addProof(proof);
-            quota.openQuota(
-                    proof, Math.max(graph.getHighestRound(), peerHeights.getClusterHeight()), pendingUnits.listUnits());
+            // A lost disk may have sent two alerts. Peers sign one more, and a quota can need two.
+            if (signing.isConfirmed(chain.getCertifiedHeight())) {
+                quota.openQuota(
+                        proof,
+                        Math.max(graph.getHighestRound(), peerHeights.getClusterHeight()),
+                        pendingUnits.listUnits());
+            }
             forkFetchPolicy.handleMuting(proof.getForker());
             requestPendingRetry();
         }

@@ -106,25 +106,27 @@ class VariantQuotaTest {
         proveFork();
         cluster.runFor(1000);
 
-        for (int liarIndex : List.of(10, 11)) {
-            ByzantinePeer liar = cluster.getByzantinePeer(liarIndex);
-            UnitMessage child = sendLinkedVariant(liar, forker.signUnit(round, Bytes.EMPTY));
-            BitSet missingCreators = new BitSet();
-            missingCreators.set(FORKER);
-            // The parents of a recent unit are not served to its creator.
-            cluster.runFor(1100);
-            for (int count = 0; count < 5; count++) {
-                liar.network.send(
-                        0,
-                        new FetchRequest(
-                                child.unit().getReference(),
-                                missingCreators,
-                                Collections.nCopies(13, new FetchRequest.Holding(round, 0))));
-                cluster.runFor(100);
-            }
-        }
+        demandAlert(10);
+        demandAlert(11);
 
         assertThat(alerts).hasSize(2);
+        assertThat(countAdmittedVariants(12)).isZero();
+    }
+
+    /** Peers sign only one further alert, so no unit may be admitted after it. */
+    @Test
+    void lostDiskGivesNoNewQuota() {
+        proveFork();
+        cluster.runFor(1000);
+        demandAlert(10);
+        demandAlert(11);
+
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        cluster.startValidator(0);
+        cluster.runFor(3000);
+
+        assertThat(cluster.getStatus(0).mutedValidators()).containsExactly(FORKER);
         assertThat(countAdmittedVariants(12)).isZero();
     }
 
@@ -244,6 +246,24 @@ class VariantQuotaTest {
 
     private void proveFork() {
         sendVariants(forker.network, 0, 2);
+    }
+
+    private void demandAlert(int liarIndex) {
+        ByzantinePeer liar = cluster.getByzantinePeer(liarIndex);
+        UnitMessage child = sendLinkedVariant(liar, forker.signUnit(round, Bytes.EMPTY));
+        BitSet missingCreators = new BitSet();
+        missingCreators.set(FORKER);
+        // The parents of a recent unit are not served to its creator.
+        cluster.runFor(1100);
+        for (int count = 0; count < 5; count++) {
+            liar.network.send(
+                    0,
+                    new FetchRequest(
+                            child.unit().getReference(),
+                            missingCreators,
+                            Collections.nCopies(13, new FetchRequest.Holding(round, 0))));
+            cluster.runFor(100);
+        }
     }
 
     private void sendVariants(PeerNetwork network, int firstRecipient, int count) {

@@ -7,7 +7,13 @@ from collections import Counter
 from pathlib import Path
 
 import timing
-from fault_schedule import FORKING_ACTIONS, LYING_ACTIONS, select_expected_validators, select_validators
+from fault_schedule import (
+    FORKING_ACTIONS,
+    LYING_ACTIONS,
+    list_reconfigurations,
+    select_expected_validators,
+    select_validators,
+)
 from reduction import Violations
 
 MAX_HEAP_BYTES = 1 << 30
@@ -122,10 +128,11 @@ def check_other_clients(scenario, orders, violations):
             violations.add_violation("authentic_entry", f"{name} has unknown gateways of members={sorted(members)}")
 
 
-def check_last_process(validator_index, samples, forkers, violations):
-    """The validator's last process votes with the whole history, and knows every forker."""
+def check_last_process(validator_index, samples, forkers, min_epoch, violations):
+    """The validator's last process votes from min_epoch on with the whole history, and knows every forker."""
     rows = [row for row in samples if row["start_unix_millis"] == samples[-1]["start_unix_millis"]]
-    if not any(timing.is_voting(row) and row["missing_block_height"] == "0" for row in rows):
+    voting_rows = [row for row in rows if timing.is_voting(row) and int(row["epoch"]) >= min_epoch]
+    if not any(row["missing_block_height"] == "0" for row in voting_rows):
         violations.add_violation("rejoined", f"validator={validator_index} ends with sample={rows[-1:]}")
     if unknown_forkers := forkers - {int(index) for row in rows for index in row["muted_validators"].split()}:
         violations.add_violation("muting", f"validator={validator_index} has not muted {sorted(unknown_forkers)}")
@@ -139,8 +146,12 @@ def check_samples(scenario, samples_by_validator, violations):
     forkers = select_validators(scenario, FORKING_ACTIONS)
     if muted - liars:
         violations.add_violation("muting", f"muted={sorted(muted)}; expected only liars={sorted(liars)}")
+    change_count = len(list_reconfigurations(scenario))
+    # Epoch 1 activates the protocol version, and precedes the first change.
+    min_epoch = change_count + 1 if change_count else 0
     for validator_index in sorted(select_expected_validators(scenario)):
-        check_last_process(validator_index, samples_by_validator.get(validator_index, []), forkers, violations)
+        samples = samples_by_validator.get(validator_index, [])
+        check_last_process(validator_index, samples, forkers, min_epoch, violations)
     heap_bytes = max((int(row["heap_after_gc_bytes"] or 0) for row in rows), default=0)
     if not 0 < heap_bytes <= MAX_HEAP_BYTES:
         violations.add_violation("bounded_heap", f"heap_after_gc_bytes={heap_bytes}; expected 1 to {MAX_HEAP_BYTES}")

@@ -23,10 +23,17 @@ def get_end_seconds(fault):
     return math.inf if fault.get("until_seconds") is None else fault["until_seconds"]
 
 
+def list_reconfigurations(scenario):
+    return [fault for fault in scenario.get("faults", []) if fault["action"] == "reconfigure"]
+
+
 def select_expected_validators(scenario):
-    """Returns the honest validators that run at the end."""
+    """Returns the honest members of the last epoch that run at the end."""
+    changes = list_reconfigurations(scenario)
+    members = set(range(scenario["validator_count"] + sum(change.get("added_count", 0) for change in changes)))
+    members -= {index for change in changes for index in change.get("removed_validators", [])}
     stopped = select_validators(scenario, STOPPING_ACTIONS, lambda fault: get_end_seconds(fault) == math.inf)
-    return set(range(scenario["validator_count"])) - select_validators(scenario, LYING_ACTIONS) - stopped
+    return members - select_validators(scenario, LYING_ACTIONS) - stopped
 
 
 def select_impaired_validators(scenario, seconds):

@@ -28,8 +28,9 @@ def vary_scenario(scenario, seed):
         indexes.sort()
     shifts: dict[float, float] = {}
     for fault in scenario["faults"]:
-        if "validators" in fault:
-            fault["validators"] = [indexes[index] for index in fault["validators"]]
+        for name in ("validators", "removed_validators"):
+            if name in fault:
+                fault[name] = [indexes[index] if index < len(indexes) else index for index in fault[name]]
         for name in ("at_seconds", "until_seconds"):
             if name in fault:
                 fault[name] += shifts.setdefault(fault[name], round(generator.uniform(0, MAX_SHIFT_SECONDS), 3))

@@ -55,6 +55,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable Channel channel;
     private @Nullable Session session;
+    private long roundTripMillis;
     private int silentTickCount;
     private int ticksWithoutMessage;
     private boolean hasSentHello;
@@ -82,6 +83,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** Valid after the TLS handshake. */
     PeerVersion getPeerVersion() {
         return PeerTls.getNegotiatedVersion(getChannel().pipeline().get(SslHandler.class));
+    }
+
+    /** At the last tick, and 0 before the first. */
+    long getRoundTripMillis() {
+        return roundTripMillis;
     }
 
     boolean isEstablished() {
@@ -136,7 +142,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         } else if (++ticksWithoutMessage > MAX_TICKS_WITHOUT_MESSAGE
                 && (session.link().lane == Lane.BULK || reader.hasPartialFrame())) {
             closeConnection("no message was completed for timeoutMillis=" + MAX_TICKS_WITHOUT_MESSAGE * TICK_MILLIS);
-        } else {
+        } else if (getChannel().isActive()) {
+            roundTripMillis = SocketTransport.readRoundTripMillis(getChannel());
             session.writer().writeHeartbeatIfIdle();
         }
     }

@@ -40,7 +40,7 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
     private final TokenBucket syncLimit;
     private final PeerConnector connector;
 
-    /** By member index, without the own one. Each validator writes to its successors first, so that no peer is the last recipient of every broadcast. */
+    /** By member index, without the own one. At equal round trips each validator writes to its successors first, so that no peer is the last recipient of every broadcast. */
     private volatile ImmutableMap<Integer, LinkPair> peers = ImmutableMap.of();
 
     private volatile boolean isRunning;
@@ -196,8 +196,8 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
             }
         }
         unflushedLinks.clear();
-        connectionsByLoop.forEach((eventLoop, connections) ->
-                eventLoop.execute(connector.guardTask(() -> connections.forEach(PeerConnection::writeQueuedFrames))));
+        connectionsByLoop.forEach(
+                (eventLoop, connections) -> eventLoop.execute(connector.guardTask(() -> writeFrames(connections))));
     }
 
     /** Delivers waiting input, taking turns among the peers of each lane. */
@@ -248,6 +248,13 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
         isRunning = false;
         streamLinks().forEach(link -> link.closeLink("the validator is stopping"));
         connector.close();
+    }
+
+    /** A round waits for its longest paths, so those get the first writes. See journal/fault-free-tail.md. */
+    private static void writeFrames(List<PeerConnection> connections) {
+        connections.sort(
+                Comparator.comparingLong(PeerConnection::getRoundTripMillis).reversed());
+        connections.forEach(PeerConnection::writeQueuedFrames);
     }
 
     private void setLimits(Lane lane, LaneLimits limits, int peerCount) {

@@ -86,6 +86,13 @@ public final class SocketTransport {
         };
     }
 
+    /** The kernel's smoothed estimate for an open channel, or 0 with the NIO transport. Call it on the channel's event loop. */
+    static long readRoundTripMillis(Channel channel) {
+        return channel instanceof EpollSocketChannel socket
+                ? TimeUnit.MICROSECONDS.toMillis(socket.tcpInfo().rtt())
+                : 0;
+    }
+
     /** Bypasses the channel's handlers: SslHandler would wait for a stalled peer to accept its close_notify. */
     static void closeSocket(Channel channel) {
         executeTask(channel, () -> {

@@ -105,6 +105,15 @@ class GatewayRoutingTest {
                 2500);
     }
 
+    /** With a full window on each link, the worst window is 2,020 ms and the busiest gateways' members have 3,300 ms. */
+    @Test
+    void busyGatewaysSpreadOverNearValidators() {
+        Summary summary = runScenario(Incident.KILL_WITH_SLOW_ROUNDS, Network.GLOBAL);
+
+        assertLatency(summary, 1850, 1850);
+        assertThat(summary.memberP99Millis()).isLessThanOrEqualTo(3000);
+    }
+
     /** The slowest validators need 5 s for the handshakes of their own member's gateways. */
     @Test
     void givesTheFirstHandshakesToGatewaysWithABacklog() {

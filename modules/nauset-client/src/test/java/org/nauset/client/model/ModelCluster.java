@@ -116,13 +116,17 @@ final class ModelCluster {
         List<Incident> behaviors = List.copyOf(EnumSet.range(Incident.KILL, Incident.FORGED_COPY));
         ModelScenario.Network network = scenario.network();
         switch (incident) {
-            case KILL, FREEZE, CENSOR_NEARBY ->
+            case KILL, KILL_WITH_SLOW_ROUNDS, FREEZE, CENSOR_NEARBY ->
                 validators.stream()
                         .sorted(Comparator.comparingInt(
                                 validator -> -network.bestConnectedSites.indexOf(network.getSite(validator.index))))
                         .limit(faultBound)
-                        .forEach(validator ->
-                                validator.setBehavior(incident == Incident.CENSOR_NEARBY ? Incident.CENSOR : incident));
+                        .forEach(validator -> validator.setBehavior(
+                                switch (incident) {
+                                    case CENSOR_NEARBY -> Incident.CENSOR;
+                                    case KILL_WITH_SLOW_ROUNDS -> Incident.KILL;
+                                    default -> incident;
+                                }));
             case MIXED, MIXED_AFTER_STALL, MIXED_SLOW_ONSET ->
                 validators
                         .subList(0, faultBound)

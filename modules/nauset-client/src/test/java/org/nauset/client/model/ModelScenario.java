@@ -111,6 +111,8 @@ record ModelScenario(
         BRIEF_FREEZE,
         /** Rounds take 215 ms, and no validator is faulty. */
         SLOW_ROUNDS,
+        /** As KILL, and rounds take 205 ms, about as long as on hosts with the global profile. */
+        KILL_WITH_SLOW_ROUNDS,
         /** f + 1 validators freeze for PAUSE_MILLIS. */
         PAUSE,
         /** Every validator is down for PAUSE_MILLIS, and then starts. */
@@ -179,6 +181,7 @@ record ModelScenario(
                                 ? 680
                                 : nowMillis < ONSET_MILLIS + 12_000 ? 190 : network.attackRoundMillis;
                     case SLOW_ROUNDS -> 215;
+                    case KILL_WITH_SLOW_ROUNDS -> 205;
                     default -> (int) (network.healthyRoundMillis / (1 - 0.7 * getColdFraction(nowMillis)));
                 };
         return settledMillis + Math.max(0, validatorCount - 64) / 4;

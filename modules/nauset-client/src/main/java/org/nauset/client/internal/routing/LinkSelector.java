@@ -187,6 +187,11 @@ final class LinkSelector {
                 && isWithinRiskLimit(link, nowMillis)
                 && link.window.hasRoomForRun(nowMillis);
         if (primary != null) {
+            Link lightlyLoaded =
+                    envelope.copies.isEmpty() ? findLightlyLoadedLink(primary, isEligible, nowMillis) : null;
+            if (lightlyLoaded != null) {
+                return lightlyLoaded;
+            }
             if (isEligible.test(primary)) {
                 return primary;
             }
@@ -207,6 +212,23 @@ final class LinkSelector {
         candidates.remove(candidate);
         candidates.add(candidate);
         return candidate;
+    }
+
+    /**
+     * Full windows of several busy gateways queue for rounds at one validator, so each first gives every near link one unit.
+     * Under high load, merged envelopes matter more. See journal/fault-free-tail.md.
+     */
+    private @Nullable Link findLightlyLoadedLink(Link primaryLink, Predicate<Link> isEligible, long nowMillis) {
+        if (isOrdered
+                || primaryLink.window.isLightlyLoaded()
+                || timing.isHighLoad(nowMillis)
+                || timing.isClusterFull()
+                || timing.isRecovering(nowMillis)) {
+            return null;
+        }
+        long maxRoundTripMillis = primaryLink.getRoundTripMillis() + timing.getLatencyMillis() / 8;
+        return pool.findNearest(isEligible.and(
+                link -> link.window.isLightlyLoaded() && link.getRoundTripMillis() <= maxRoundTripMillis));
     }
 
     /** Validators near each other tend to fail together, so every second candidate is from the more distant half. */

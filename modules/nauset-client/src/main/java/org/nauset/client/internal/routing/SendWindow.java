@@ -58,6 +58,11 @@ final class SendWindow {
         return inFlightBytes < 4 * smallBytes;
     }
 
+    /** Whether the link holds less than a quarter of the largest window, which is one unit for an unordered gateway. */
+    boolean isLightlyLoaded() {
+        return inFlightBytes < maxBytes / 4;
+    }
+
     boolean isRefusing() {
         return pauseCount > 0;
     }

@@ -15,8 +15,18 @@ replay had no limit on CPU time: in every collapse on 64 hosts, replay alone cos
 | End an evicted call with an error status | Not built: the status waits behind the unread responses and frees nothing. An eviction closes the connection. |
 | Unauthenticated connections as one more member | Not built: an outsider could then take half of the connections from a large member. They have a reserve of a fifth, so they can neither evict members nor be locked out by them. |
 
-Among equal holders the requester loses, or equal members would evict one another for ever. For handshakes the oldest loses, or idle
-sockets would exclude everyone. The search for the largest holder is linear; it runs only at the capacity.
+The search for the largest holder is linear; it runs only at the capacity. Among equal members the requester loses, or they would evict
+one another for ever. Among equal keys or addresses, an idle connection loses first.
+
+The first rules for such ties failed when 1,500 gateways on one event loop opened against four validators with 1,024 descriptors, which leave
+305 connections and 77 handshakes each. One run per figure, on a busy machine:
+
+| Rule | Gateways without a receipt |
+|---|---|
+| Refuse a new connection; evict the oldest handshake | 608 after 60 s; 430 after 40 s. Finished gateways kept all 1,220 connections, and 30,000 handshakes were evicted |
+| Evict a connection after 3 s without input, and a started handshake after 3 s | 0 after 20 s; at a higher machine load, 1,500 after 20 s and 32 after 40 s |
+| 10 s for both | 0 after 35 s. With the client's JVM on one shared core, its event loop lagged by 3 s, and 1,071 remained after 40 s |
+| **3 s for connections, 10 s for handshakes** | 0 after 35 s, in two concurrent runs at the higher machine load |
 
 ## CPU time
 

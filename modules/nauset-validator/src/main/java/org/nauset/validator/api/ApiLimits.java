@@ -5,16 +5,20 @@ import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.api.fairness.SharedResource;
-import org.nauset.validator.api.fairness.SharedResource.TieBreak;
 
 /**
  * The limits on clients' use of one validator. docs/grpc-api.md lists them.
  *
  * @param maxConnectionCount authenticated and unauthenticated connections together
+ * @param minIdleTime without input, after which an authenticated connection yields to an equal one at the capacity
  * @param serviceCoreCount the CPU time for handshakes, token checks, unary calls and receipt replay
  */
 public record ApiLimits(
-        int maxConnectionCount, Duration authenticationTimeout, long maxBufferBytes, double serviceCoreCount) {
+        int maxConnectionCount,
+        Duration authenticationTimeout,
+        Duration minIdleTime,
+        long maxBufferBytes,
+        double serviceCoreCount) {
     /** Every gateway of a 9,000-gateway consortium fits on one validator, with room for stale connections. */
     public static final int DEFAULT_MAX_CONNECTION_COUNT = 20_480;
 
@@ -58,9 +62,15 @@ public record ApiLimits(
                 maxConnectionCount,
                 // Long enough for the TLS handshakes of DEFAULT_MAX_CONNECTION_COUNT simultaneous connections.
                 Duration.ofSeconds(30),
+                Duration.ofSeconds(3),
                 // The default limit on direct memory equals the maximum heap size.
                 Math.min(MAX_BUFFER_BYTES, runtime.maxMemory() / 4),
                 Math.max(0.5, runtime.availableProcessors() / 8.0));
+    }
+
+    /** How long a started handshake keeps its slot. A process that opens 1,500 gateways at once needs seconds for each. */
+    Duration computeHandshakeGracePeriod() {
+        return authenticationTimeout.dividedBy(3);
     }
 
     static ApiError createLimitError(String message) {
@@ -70,19 +80,16 @@ public record ApiLimits(
     SharedResource.Limits computeLimits(ResourceKind kind, int memberCount) {
         int reservedCount = (int) Math.ceil(HANDSHAKE_RESERVE_FRACTION * maxConnectionCount);
         return switch (kind) {
-            case HANDSHAKES -> new SharedResource.Limits(reservedCount, Long.MAX_VALUE, TieBreak.EVICT_OLDEST);
-            case CONNECTIONS -> createRefusingLimits(maxConnectionCount - reservedCount, MAX_CONNECTIONS_PER_CALLER);
-            case STREAMS -> createRefusingLimits(MAX_STREAM_COUNT, MAX_STREAMS_PER_CALLER);
+            case HANDSHAKES -> new SharedResource.Limits(reservedCount, Long.MAX_VALUE);
+            case CONNECTIONS ->
+                new SharedResource.Limits(maxConnectionCount - reservedCount, MAX_CONNECTIONS_PER_CALLER);
+            case STREAMS -> new SharedResource.Limits(MAX_STREAM_COUNT, MAX_STREAMS_PER_CALLER);
             case ENTRY_STREAMS ->
-                createRefusingLimits(
+                new SharedResource.Limits(
                         Math.max(MIN_ENTRY_STREAM_COUNT, MIN_ENTRY_STREAMS_PER_MEMBER * memberCount),
                         MAX_STREAMS_PER_CALLER);
-            case QUERIES -> createRefusingLimits(MAX_QUERY_COUNT, MAX_QUERIES_PER_CALLER);
-            case BUFFERED_BYTES -> createRefusingLimits(maxBufferBytes, Long.MAX_VALUE);
+            case QUERIES -> new SharedResource.Limits(MAX_QUERY_COUNT, MAX_QUERIES_PER_CALLER);
+            case BUFFERED_BYTES -> new SharedResource.Limits(maxBufferBytes, Long.MAX_VALUE);
         };
-    }
-
-    private static SharedResource.Limits createRefusingLimits(long capacity, long maxAmountPerKey) {
-        return new SharedResource.Limits(capacity, maxAmountPerKey, TieBreak.REFUSE_REQUESTER);
     }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.validator.api.ClientDirectory.ClientState;
@@ -54,10 +55,13 @@ public final class ApiResources {
         return evictionCounts.getOrDefault(kind, 0L);
     }
 
-    /** Never null for a handshake, which evicts an older one, or for an amount of 0. */
+    /** Never null for an amount of 0. */
     SharedResource.@Nullable Allocation tryAllocate(
             ResourceKind kind, Account account, long amount, ClientConnection connection) {
-        return getResource(kind).tryAllocate(account, amount, () -> {
+        // A call may rightly wait for output, so it is never idle.
+        BooleanSupplier isIdle =
+                kind == ResourceKind.HANDSHAKES || kind == ResourceKind.CONNECTIONS ? connection::isIdle : () -> false;
+        return getResource(kind).tryAllocate(account, amount, isIdle, () -> {
             if (connection.tryClose()) {
                 recordEviction(kind, account, connection);
             }

@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +42,7 @@ final class ClientConnection {
     private final EventExecutor acceptingLoop;
     private final ApiResources resources;
     private final ServiceExecutors executors;
+    private final ApiLimits limits;
     private final Allocation handshakeSlot;
     /** Everything received before the authentication, since gRPC may hold all of it. */
     private final Allocation handshakeBytes;
@@ -61,6 +61,8 @@ final class ClientConnection {
     private long receivedBytes;
     private boolean isRegistered;
     private boolean hasStartedHandshake;
+    private volatile long idleFromNanos = System.nanoTime();
+
     private long throttleEndNanos = System.nanoTime();
     private int badSignatureCount;
 
@@ -69,19 +71,22 @@ final class ClientConnection {
             EventExecutor acceptingLoop,
             ApiResources resources,
             ServiceExecutors executors,
-            Duration authenticationTimeout) {
+            ApiLimits limits) {
+        this.limits = limits;
         this.channel = channel;
         this.acceptingLoop = acceptingLoop;
         this.resources = resources;
         this.executors = executors;
         remoteAddress = (InetSocketAddress) channel.remoteAddress();
         account = Account.createForAddress(remoteAddress.getAddress());
-        handshakeSlot = Objects.requireNonNull(resources.tryAllocate(ResourceKind.HANDSHAKES, account, 1, this));
+        handshakeSlot = Objects.requireNonNull(resources.tryAllocate(ResourceKind.HANDSHAKES, account, 0, this));
         handshakeBytes = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, account, 0, this));
-        authenticationTimer =
-                acceptingLoop.schedule(this::tryClose, authenticationTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        authenticationTimer = acceptingLoop.schedule(
+                this::tryClose, limits.authenticationTimeout().toMillis(), TimeUnit.MILLISECONDS);
         closeActions.add(this::endHandshake);
         closeActions.add(() -> taskCancellation.run());
+        // At the capacity, this closes another connection or this one.
+        handshakeSlot.setAmount(1);
     }
 
     InetSocketAddress getRemoteAddress() {
@@ -123,6 +128,17 @@ final class ClientConnection {
         }
     }
 
+    /** Thread-safe. Evicting a recent handshake would waste its CPU time, and in a burst none would complete. */
+    boolean isIdle() {
+        return System.nanoTime() - idleFromNanos >= 0;
+    }
+
+    void recordInput() {
+        if (isAuthenticated()) {
+            idleFromNanos = System.nanoTime() + limits.minIdleTime().toNanos();
+        }
+    }
+
     /** Whether the next received buffer must wait for a turn. */
     boolean isThrottled() {
         return !isAuthenticated() || System.nanoTime() - throttleEndNanos < 0;
@@ -137,9 +153,11 @@ final class ClientConnection {
         if (!isAuthenticated()) {
             ServiceExecutors.LoopExecutors loop = executors.getLoopExecutors(getEventLoop());
             submitTask(hasStartedHandshake ? loop.startedHandshakes() : loop.newHandshakes(), () -> {
-                hasStartedHandshake = true;
-                // Otherwise the handshakes that have waited longest would be evicted just after they have been paid
-                // for.
+                if (!hasStartedHandshake) {
+                    idleFromNanos = System.nanoTime()
+                            + limits.computeHandshakeGracePeriod().toNanos();
+                    hasStartedHandshake = true;
+                }
                 handshakeSlot.resetAge();
                 read.run();
             });
@@ -178,6 +196,7 @@ final class ClientConnection {
             endHandshake();
         }
         verifiedSignatures.put(token.caller(), token.signature());
+        recordInput();
     }
 
     void recordBadSignature() {

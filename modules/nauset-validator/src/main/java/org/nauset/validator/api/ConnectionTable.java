@@ -85,8 +85,7 @@ final class ConnectionTable extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         Channel channel = (Channel) message;
         Endpoints endpoints = new Endpoints(channel.localAddress(), channel.remoteAddress());
-        ClientConnection connection =
-                new ClientConnection(channel, context.executor(), resources, executors, limits.authenticationTimeout());
+        ClientConnection connection = new ClientConnection(channel, context.executor(), resources, executors, limits);
         connections.put(endpoints, connection);
         connection.runAtClose(() -> connections.remove(endpoints, connection));
         connection.submitTask(

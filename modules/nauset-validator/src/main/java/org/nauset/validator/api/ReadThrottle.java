@@ -24,6 +24,7 @@ final class ReadThrottle extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        connection.recordInput();
         if (waitingBuffers.isEmpty() && !connection.isThrottled()) {
             context.fireChannelRead(message);
             return;

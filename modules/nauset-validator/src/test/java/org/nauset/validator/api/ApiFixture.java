@@ -118,6 +118,10 @@ final class ApiFixture implements AutoCloseable {
     }
 
     ApiFixture(int maxConnectionCount, Duration authenticationTimeout) {
+        this(maxConnectionCount, authenticationTimeout, Duration.ofHours(1));
+    }
+
+    ApiFixture(int maxConnectionCount, Duration authenticationTimeout, Duration minIdleTime) {
         SigningKey validatorKey = Ed25519Keys.createSigningKey(
                 CLUSTER.memberSecrets().getFirst().validatorSeed().toByteArray());
         server = new ApiServer(
@@ -127,7 +131,7 @@ final class ApiFixture implements AutoCloseable {
                 eventLoops,
                 NioServerSocketChannel.class,
                 List.of(),
-                new ApiLimits(maxConnectionCount, authenticationTimeout, MAX_BUFFER_BYTES, 0.5));
+                new ApiLimits(maxConnectionCount, authenticationTimeout, minIdleTime, MAX_BUFFER_BYTES, 0.5));
         try {
             server.start();
         } catch (IOException exception) {

@@ -9,9 +9,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.api.ApiMessages;
@@ -30,7 +34,7 @@ import org.nauset.validator.api.ApiFixture.TestCaller;
 /** Gateways 0 and 4 belong to member 0. The validator takes 8 authenticated connections and 2 others. */
 final class ResourceSharingTest {
     @AutoClose
-    private final ApiFixture fixture = new ApiFixture(10, Duration.ofMinutes(1));
+    private ApiFixture fixture = new ApiFixture(10, Duration.ofMinutes(1));
 
     @Test
     void takesConnectionsFromTheMemberThatHoldsMostUntilTheSharesAreEqual() throws Exception {
@@ -108,6 +112,41 @@ final class ResourceSharingTest {
                 socket.close();
             }
         }
+    }
+
+    @Test
+    void replacesAnIdleConnectionAtTheCapacity() throws Exception {
+        fixture.close();
+        fixture = new ApiFixture(10, Duration.ofMinutes(1), Duration.ZERO);
+        openConnections(getGateway(0), 8);
+
+        assertSubmissionIsAccepted(fixture.connectAs(getGateway(0)), getGateway(0));
+
+        assertThat(getConnectionCounts()).containsExactly(8L, 0L);
+    }
+
+    @Test
+    void refusesANewConnectionInsteadOfEvictingRecentHandshakesOfItsAddress() throws Exception {
+        try (Socket _ = startHandshake();
+                Socket _ = startHandshake();
+                Socket excess = new Socket(InetAddress.getLoopbackAddress(), fixture.server.getPort())) {
+            excess.setSoTimeout(30_000);
+
+            assertThat(excess.getInputStream().read()).isEqualTo(-1);
+            waitUntil(() -> fixture.server.getConnectionCount() == 2);
+        }
+    }
+
+    /** Returns once the validator has answered the ClientHello. */
+    private Socket startHandshake() throws Exception {
+        SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+        engine.setUseClientMode(true);
+        ByteBuffer clientHello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+        engine.wrap(ByteBuffer.allocate(0), clientHello);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), fixture.server.getPort());
+        Channels.newChannel(socket.getOutputStream()).write(clientHello.flip());
+        assertThat(socket.getInputStream().read()).isNotNegative();
+        return socket;
     }
 
     private List<Long> getConnectionCounts() {

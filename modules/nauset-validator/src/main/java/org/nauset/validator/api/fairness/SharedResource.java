@@ -5,23 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A capacity that accounts share by max-min fairness. Any account may use what is free. Above the capacity, the member
- * that holds most loses the largest allocation of its largest key, and its revoked keys go before all its others.
- * Thread-safe.
+ * that holds most loses the largest allocation of its largest key, and its revoked keys go before all its others. Among
+ * equal keys or allocations, the oldest idle one loses, or else the requester. Thread-safe.
  */
 public final class SharedResource {
-    /** Who loses among holders of equal amounts. */
-    public enum TieBreak {
-        EVICT_OLDEST,
-        REFUSE_REQUESTER
-    }
 
     /** @param maxAmountPerKey checked by {@link #tryAllocate} only */
-    public record Limits(long capacity, long maxAmountPerKey, TieBreak tieBreak) {}
+    public record Limits(long capacity, long maxAmountPerKey) {}
 
     /** The root, a member, a key or an allocation. Its amount is the sum of its children's, which are oldest first. */
     static class Node {
@@ -31,6 +27,10 @@ public final class SharedResource {
 
         Node(@Nullable Node parent) {
             this.parent = parent;
+        }
+
+        boolean hasIdleAllocation() {
+            return children.values().stream().anyMatch(Node::hasIdleAllocation);
         }
 
         Node getOrCreateChild(Object id) {
@@ -60,9 +60,11 @@ public final class SharedResource {
     /**
      * Returns null if the key is at its limit, or the new allocation is itself the one to evict.
      *
+     * @param isIdle runs on any thread, under the monitor of this object
      * @param evictionHandler runs at most once, on any thread, and must free what the allocation stood for
      */
-    public @Nullable Allocation tryAllocate(Account account, long amount, Runnable evictionHandler) {
+    public @Nullable Allocation tryAllocate(
+            Account account, long amount, BooleanSupplier isIdle, Runnable evictionHandler) {
         Allocation allocation;
         List<Allocation> victims;
         synchronized (this) {
@@ -70,7 +72,7 @@ public final class SharedResource {
             if (key.amount + amount > limits.maxAmountPerKey()) {
                 return null;
             }
-            allocation = new Allocation(key, account, evictionHandler);
+            allocation = new Allocation(key, account, isIdle, evictionHandler);
             key.children.put(allocation, allocation);
             victims = resizeAllocation(allocation, amount);
         }
@@ -105,18 +107,26 @@ public final class SharedResource {
     private Node selectVictim(Node parent, Node requester) {
         Node victim = requester;
         long maxRank = -1;
+        Node idleVictim = null;
         for (var entry : parent.children.entrySet()) {
             Node child = entry.getValue();
             boolean goesFirst =
                     child.amount > 0 && entry.getKey() instanceof Account account && isRevoked.test(account);
             long rank = child.amount + (goesFirst ? parent.amount : 0);
-            if (rank > maxRank
-                    || (rank == maxRank && child.equals(requester) && limits.tieBreak() == TieBreak.REFUSE_REQUESTER)) {
+            if (rank > maxRank) {
                 victim = child;
+                idleVictim = null;
                 maxRank = rank;
             }
+            if (rank == maxRank) {
+                if (child.equals(requester)) {
+                    victim = child;
+                } else if (idleVictim == null && !parent.equals(root) && child.hasIdleAllocation()) {
+                    idleVictim = child;
+                }
+            }
         }
-        return victim;
+        return idleVictim == null ? victim : idleVictim;
     }
 
     /** One connection's or call's part of the resource. After its release or eviction, the methods do nothing. */
@@ -124,15 +134,22 @@ public final class SharedResource {
         private final Node key;
         private final Node member;
         private final Account account;
+        private final BooleanSupplier isIdle;
         private final Runnable evictionHandler;
         private boolean isReleased;
 
-        private Allocation(Node key, Account account, Runnable evictionHandler) {
+        private Allocation(Node key, Account account, BooleanSupplier isIdle, Runnable evictionHandler) {
             super(key);
             this.key = key;
             this.account = account;
+            this.isIdle = isIdle;
             this.evictionHandler = evictionHandler;
             member = Objects.requireNonNull(key.parent);
+        }
+
+        @Override
+        boolean hasIdleAllocation() {
+            return isIdle.getAsBoolean();
         }
 
         /** May evict this allocation too. */
@@ -140,7 +157,7 @@ public final class SharedResource {
             resizeAllocation(this, newAmount).forEach(victim -> victim.evictionHandler.run());
         }
 
-        /** Makes this allocation and its key the newest, for {@link TieBreak#EVICT_OLDEST}. */
+        /** Makes this allocation and its key the newest. */
         public void resetAge() {
             synchronized (SharedResource.this) {
                 if (!isReleased) {

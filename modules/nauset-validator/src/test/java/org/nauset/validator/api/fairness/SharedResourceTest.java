@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.validator.api.fairness.SharedResource.Allocation;
-import org.nauset.validator.api.fairness.SharedResource.TieBreak;
 
 final class SharedResourceTest {
     private final Set<Account> revokedAccounts = new HashSet<>();
     private final List<Account> evictedAccounts = new ArrayList<>();
-    private SharedResource resource = createResource(12, TieBreak.REFUSE_REQUESTER);
+    private final Set<Account> idleAccounts = new HashSet<>();
+    private SharedResource resource = createResource(12);
 
     static Account createAccount(int memberIndex, int keyIndex) {
         return new Account(memberIndex, new Digest(keyIndex, 0, 0, 0));
@@ -72,22 +72,26 @@ final class SharedResourceTest {
     }
 
     @Test
-    void evictsTheOldestOfEqualHoldersIfConfigured() {
-        resource = createResource(2, TieBreak.EVICT_OLDEST);
+    void evictsTheOldestIdleOneOfEqualHoldersOrElseRefuses() {
+        resource = createResource(3);
+        tryAllocate(0, 3, 1);
         Allocation first = Objects.requireNonNull(tryAllocate(0, 0, 1));
         tryAllocate(0, 1, 1);
         first.resetAge();
+        assertThat(tryAllocate(0, 2, 1)).isNull();
+        idleAccounts.addAll(List.of(createAccount(0, 0), createAccount(0, 1)));
 
         assertThat(tryAllocate(0, 2, 1)).isNotNull();
         assertThat(evictedAccounts).containsExactly(createAccount(0, 1));
     }
 
-    private SharedResource createResource(long capacity, TieBreak tieBreak) {
-        return new SharedResource(new SharedResource.Limits(capacity, 10, tieBreak), revokedAccounts::contains);
+    private SharedResource createResource(long capacity) {
+        return new SharedResource(new SharedResource.Limits(capacity, 10), revokedAccounts::contains);
     }
 
     private @Nullable Allocation tryAllocate(int memberIndex, int keyIndex, long amount) {
         Account account = createAccount(memberIndex, keyIndex);
-        return resource.tryAllocate(account, amount, () -> evictedAccounts.add(account));
+        return resource.tryAllocate(
+                account, amount, () -> idleAccounts.contains(account), () -> evictedAccounts.add(account));
     }
 }

@@ -49,12 +49,12 @@ in a loop over the journal alone, with a million keys, 5 s each on a busy machin
 | 250 (chosen) | 3.0, 12 | 8.9, 21 |
 | 60 | 3.8, 15 | 11.5, 23 |
 
-In the whole service, the added p99 was 8.5 ms with 1,000 (one run), and 5.0 and 4.3 ms with 250. A checkpoint thread was expected to be
+In the whole service, the added p99 was 8.5 ms with 1,000 (one run), and 5.0, 4.3 and 7.9 ms with 250. A checkpoint thread was expected to be
 necessary, and was not.
 
 ## The connection limit
 
-A third SQLite benchmark run did not end within 200 s, during which its vCPUs waited 848 s for their host. The likely cause, not confirmed in that
+One SQLite benchmark run did not end within 200 s, during which its vCPUs waited 848 s for their host. The likely cause, not confirmed in that
 run: a stall of 1.6 s at 10,000/s opens 16,384 connections, which the client's pool then keeps idle, so that further ones wait for the idle timeout.
 `GatewayServerTest` reproduced that wait with a limit of 8. Above three quarters of the limit, a response now closes its connection.
 

@@ -61,7 +61,10 @@ public final class DurableGateway implements AutoCloseable {
             ClientContext context, Credentials credentials, GatewaySettings settings, JournalSettings journal) {
         CallbackGuard.checkMayBlock("DurableGateway.open");
         credentials.checkRole(CallerRole.GATEWAY);
-        return new DurableGateway(new SessionContext(context, credentials, settings, journal, MAX_PENDING_SPAN));
+        DeadlineSupport deadlines = new DeadlineSupport(context, credentials);
+        deadlines.startFetch();
+        return new DurableGateway(new SessionContext(
+                context, credentials, settings, journal, MAX_PENDING_SPAN, deadlines::checkProtocolVersion));
     }
 
     /**

@@ -26,7 +26,7 @@ final class RequestBatch {
     private final Journal journal;
     private final JournalCounters counters;
     private final PendingTable table;
-    private final int maxPendingSpan;
+    private final SessionContext context;
     private final DurableStatus status;
     private final boolean isGatewayFull;
     private final Map<String, OutcomeRow> outcomesByKey = new HashMap<>();
@@ -36,11 +36,12 @@ final class RequestBatch {
     private final List<PendingKey> changedKeys = new ArrayList<>();
     private final List<Runnable> replies = new ArrayList<>();
 
-    RequestBatch(Journal journal, PendingTable table, int maxPendingSpan, DurableStatus status, boolean isGatewayFull) {
+    RequestBatch(
+            Journal journal, PendingTable table, SessionContext context, DurableStatus status, boolean isGatewayFull) {
         this.journal = journal;
         counters = journal.getCounters();
         this.table = table;
-        this.maxPendingSpan = maxPendingSpan;
+        this.context = context;
         this.status = status;
         this.isGatewayFull = isGatewayFull;
     }
@@ -102,6 +103,9 @@ final class RequestBatch {
             revokedRows.add(row);
             outcomesByKey.put(request.key(), row);
         } else {
+            if (request.deadline() != null) {
+                context.deadlineCheck().run();
+            }
             checkCapacity();
             PendingRow row = new PendingRow(bindKey(request), request.payload(), false);
             addedRows.add(row);
@@ -115,11 +119,13 @@ final class RequestBatch {
 
     private void checkCapacity() {
         if (isGatewayFull
-                || counters.nextSequence - table.getLowestSequence() >= maxPendingSpan
+                || counters.nextSequence - table.getLowestSequence() >= context.maxPendingSpan()
                 || table.getPayloadBytes() >= MAX_PENDING_PAYLOAD_BYTES) {
+            PendingKey oldest = table.findBySequence(table.getLowestSequence());
             throw new ClientException(
                     ErrorCode.OVERLOADED,
                     "pending_count=" + table.getCount() + " with pending_bytes=" + table.getPayloadBytes()
+                            + (oldest == null ? "" : " and oldest_pending_key=" + oldest.binding.key())
                             + " is at the gateway's limit; the instruction was not accepted");
         }
     }

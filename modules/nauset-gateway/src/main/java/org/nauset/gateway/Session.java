@@ -66,8 +66,7 @@ final class Session implements AutoCloseable {
         if (counters.revocation != null || (history != null && isRecovered(history))) {
             phase = Phase.ACTIVE;
         }
-        RequestBatch batch =
-                new RequestBatch(journal, table, context.maxPendingSpan(), createStatus(), link.hasUnsentKeys());
+        RequestBatch batch = new RequestBatch(journal, table, context, createStatus(), link.hasUnsentKeys());
         batch.writeRequests(requests);
         journal.commitChanges();
         if (history != null && counters.revocation == null) {

@@ -320,7 +320,8 @@ abstract class DurableGatewayContract {
                 cluster.getGatewayCredentials(gatewayIndex),
                 GatewaySettings.DEFAULTS,
                 journal,
-                MAX_PENDING_SPAN);
+                MAX_PENDING_SPAN,
+                () -> {});
     }
 
     private List<Bytes> listOrderedPayloads() {

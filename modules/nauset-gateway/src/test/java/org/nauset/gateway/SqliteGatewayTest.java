@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.protocol.grpc.ErrorCode;
 
 class SqliteGatewayTest extends DurableGatewayContract {
     @TempDir
@@ -21,6 +25,18 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @Override
     void copyJournal(String sourceName, String targetName) throws IOException {
         Files.copy(directory.resolve(sourceName), directory.resolve(targetName));
+    }
+
+    @Test
+    void deadlineIsRefusedInProtocolVersion1() {
+        try (DurableGateway gateway = DurableGateway.open(
+                cluster.getContext(), cluster.getGatewayCredentials(0), GatewaySettings.DEFAULTS, getJournal("a"))) {
+            FakeCluster.waitUntil(() -> gateway.submit("k", FakeCluster.createPayload(0), Instant.now())
+                    .handle((submission, failure) ->
+                            failure.getMessage().contains("a deadline needs protocol_version=2"))
+                    .join());
+            assertRefused(gateway.find("k"), ErrorCode.NOT_FOUND);
+        }
     }
 
     @Test

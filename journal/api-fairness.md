@@ -51,6 +51,9 @@ readers included.
 
 ## Known weaknesses
 
-- The event loops' time for reading `Submit` requests is not divided among members; only their signature checks are.
+- The event loops' time for reading `Submit` requests is not divided among members; only their signature checks are. Nor is the
+  time for live receipts. Both slow other members, but starved none on four validators (one run each, one busy machine). Another member's median
+  latency was 160 ms alone; 280 ms while one key had 1.4 million malformed envelopes/s refused per validator, and 340 ms with 16 keys and
+  2.6 million/s; and 210 ms while one gateway watched its receipts on 60 streams, and got 350,000 receipts/s, per validator. The maximum was 1.4 s.
 - Behind one address, as with a load balancer, an outsider's handshakes compete with the members'.
 - Refusals on one stream share a response every 20 ms. That gain was not measured.

@@ -283,7 +283,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private void flushRequests() {
 
         nextFlushMillis = ports.getMillis()
-                + Math.max(minFlushIntervalMillis, router.getCongestion().getFlushIntervalMillis(ports.getMillis()));
+                + Math.max(minFlushIntervalMillis, router.getCongestion().recordFlush(ports.getMillis()));
         List<Request> taken;
         synchronized (this) {
             taken = requests;

@@ -123,22 +123,34 @@ class GatewayRoutingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"OVERLOAD", "HEAVY_OVERLOAD", "UNIFORM_OVERLOAD"})
+    @CsvSource({"BURST", "OVERLOAD", "HEAVY_OVERLOAD", "UNIFORM_OVERLOAD"})
     void refusesOnlyTheMembersAboveTheirShare(Incident incident) {
-        Summary summary = runScenario(incident, Network.ATLANTIC);
+        ModelScenario scenario = createScenario(incident, Network.ATLANTIC);
+        Summary summary = runScenario(scenario);
 
         assertThat(summary.memberP99Millis()).isLessThanOrEqualTo(3000);
         assertThat(summary.settledP99Millis()).isLessThanOrEqualTo(6000);
-        assertThat(summary.minWindowRate()).isGreaterThanOrEqualTo(ModelScenario.CAPACITY * 90 / 100);
+        assertThat(summary.minWindowRate()).isGreaterThanOrEqualTo(scenario.getCapacity() * 90 / 100);
         assertThat(summary.duplicatePercent()).isLessThanOrEqualTo(10);
         assertThat(summary.rejectionPercent()).isLessThanOrEqualTo(25);
         assertThat(summary.handshakesPerGateway()).isLessThanOrEqualTo(3);
     }
 
+    /** At the onset, the members within their share still lose a few of their 3.4 million instructions. */
+    @Test
+    void keepsTheCapacityWhenTheLoadJumpsToThreeTimesThat() {
+        ModelScenario scenario = createScenario(Incident.HEAVY_BURST, Network.ATLANTIC);
+        Summary summary = ModelCluster.runScenario(scenario);
+
+        assertThat(summary.minWindowRate()).isGreaterThanOrEqualTo(scenario.getCapacity());
+        assertThat(summary.settledP99Millis()).isLessThanOrEqualTo(6000);
+        assertThat(summary.refusedCount()).isLessThanOrEqualTo(340);
+        assertThat(summary.unfinishedCount()).isZero();
+    }
+
     @Test
     void findsAnHonestValidatorWhenAllLinksCensor() {
-        Summary summary = ModelCluster.runScenario(
-                new ModelScenario(Incident.CENSOR_ALL_LINKS, Network.ATLANTIC, 64, SCALE, false, true, 1));
+        Summary summary = ModelCluster.runScenario(createScenario(Incident.CENSOR_ALL_LINKS, Network.ATLANTIC));
 
         assertThat(summary.unfinishedCount()).isZero();
         assertLatency(summary, 8000, 1500);
@@ -156,7 +168,11 @@ class GatewayRoutingTest {
     }
 
     private static Summary runScenario(Incident incident, Network network) {
-        return runScenario(new ModelScenario(incident, network, 64, SCALE, false, true, 1));
+        return runScenario(createScenario(incident, network));
+    }
+
+    private static ModelScenario createScenario(Incident incident, Network network) {
+        return new ModelScenario(incident, network, 64, SCALE, false, true, 1);
     }
 
     private static Summary runScenario(ModelScenario scenario) {

@@ -39,8 +39,11 @@ final class ModelCluster {
     private static final double ROUND_COST_PER_VALIDATOR = 1.25;
 
     private static final double INSTRUCTION_COST = 0.009;
+    private static final double BURST_INSTRUCTION_COST = 0.0065;
     private static final double SHARED_SIGNATURE_COST = 0.02;
     private static final double CORE_COUNT = 3.4;
+    /** What the verification workers get while a host is overloaded. */
+    private static final double VERIFICATION_CORE_COUNT = 0.7;
 
     final ModelScenario scenario;
     final Genesis genesis;
@@ -182,13 +185,16 @@ final class ModelCluster {
         certifyBlock(round - CERTIFICATION_ROUNDS);
         timestampsByHeight.put(round, genesis.timestampMillis() + nowMillis);
         double roundWork = ROUND_COST_PER_VALIDATOR * validators.size();
+        double instructionCost = scenario.isBurst() ? BURST_INSTRUCTION_COST : INSTRUCTION_COST;
+        int signatureCount = 0;
         for (ModelValidator validator : voters) {
             ModelValidator.Unit unit = validator.createUnit();
             int latenessRounds = (validator.index % 3 == 2 ? 1 : 0) + (random.nextInt(20) == 0 ? 1 : 0);
             validator.orderedHeight = Math.max(validator.orderedHeight, round + latenessRounds);
             copiesByHeight.putAll(validator.orderedHeight, unit.copies());
+            signatureCount += unit.signatureCount();
             roundWork += scenario.scale()
-                    * (unit.copies().size() * INSTRUCTION_COST + unit.signatureCount() * SHARED_SIGNATURE_COST);
+                    * (unit.copies().size() * instructionCost + unit.signatureCount() * SHARED_SIGNATURE_COST);
         }
         double[] clientWork = voters.stream()
                 .filter(ModelValidator::isHonest)
@@ -197,6 +203,11 @@ final class ModelCluster {
                 .toArray();
         roundWork *= 1 + 0.6 * scenario.getColdFraction(nowMillis);
         double processorMillis = (roundWork + clientWork[genesis.getQuorumSize() - 1]) / CORE_COUNT;
+        if (scenario.isBurst()) {
+            processorMillis = Math.max(
+                    processorMillis,
+                    scenario.scale() * signatureCount * SHARED_SIGNATURE_COST / VERIFICATION_CORE_COUNT);
+        }
         scheduleTask(
                 (long) (Math.max(scenario.getRoundMillis(nowMillis), processorMillis) * random.nextDouble(0.9, 1.1)),
                 this::runRound);

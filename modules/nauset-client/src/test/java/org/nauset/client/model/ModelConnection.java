@@ -35,6 +35,7 @@ final class ModelConnection implements GatewayConnection {
     private int clientStreamId;
 
     private int validatorStreamId;
+    private long admissionMillis;
     private long delayEndMillis;
     private long lastWriteMillis;
     private long nextReportMillis;
@@ -103,6 +104,13 @@ final class ModelConnection implements GatewayConnection {
             endStream();
             validator.connections.remove(this);
         });
+    }
+
+    /** Call for each admitted copy. In a burst, those of one request form a chain, which needs one signature check. */
+    boolean continuesRequest() {
+        boolean isSameRequest = admissionMillis == cluster.getMillis();
+        admissionMillis = cluster.getMillis();
+        return isSameRequest && cluster.scenario.isBurst();
     }
 
     void delayInOrder(long delayMillis, Runnable task) {

@@ -11,6 +11,8 @@ import org.nauset.client.model.ModelScenario.Incident;
 final class ModelLoad {
     private static final int GATEWAY_COUNT = 9000;
     private static final double STANDARD_RATE = 40_000;
+    /** What the members within their share add in a burst. */
+    private static final double LIGHT_BURST_RATE = 70_000;
     /** The busiest gateways are never ordered, because they need more than one validator. */
     private static final int UNORDERED_COUNT = 3;
 
@@ -45,9 +47,18 @@ final class ModelLoad {
                 || scenario.incident() == Incident.COLD_START
                 || scenario.incident() == Incident.COLD_START_WITH_WARM_UP) {
             gateways.forEach(ModelGateway::restartGateway);
+        } else if (scenario.isBurst()) {
+            double heavyRate = scenario.getOverloadRate() - STANDARD_RATE - LIGHT_BURST_RATE;
+            double addedRate = 0;
+            for (int index = 0; index < gateways.size(); index++) {
+                addedRate += 2.0
+                        * (scenario.isWithinShare(gateways.get(index).memberIndex) ? LIGHT_BURST_RATE : heavyRate)
+                        / GATEWAY_COUNT;
+                cumulativeRates[index] += addedRate;
+            }
         } else if (scenario.isOverload()) {
-            double totalRate = ModelScenario.CAPACITY * (scenario.incident() == Incident.OVERLOAD ? 1.2 : 3);
-            double lightRate = 0.9 * ModelScenario.CAPACITY / scenario.validatorCount();
+            double totalRate = scenario.getOverloadRate();
+            double lightRate = 0.9 * scenario.getCapacity() / scenario.validatorCount();
             assignRates(
                     memberIndex -> scenario.isWithinShare(memberIndex) ? memberIndex : 0,
                     group -> group == 0 ? totalRate - lightRate * scenario.validatorCount() / 2 : lightRate);

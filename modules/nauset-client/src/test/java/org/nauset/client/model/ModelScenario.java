@@ -27,9 +27,6 @@ record ModelScenario(
 
     private static final int WARM_UP_MILLIS = 18_000;
 
-    /** The highest rate at which the modelled validators keep p99 below 1.5 s, at scale 1. */
-    static final int CAPACITY = 170_000;
-
     enum Network {
         ATLANTIC(54, 75, 100, """
                 6 16 64 17 78 93
@@ -133,11 +130,39 @@ record ModelScenario(
         /** The same with 3 times the capacity. */
         HEAVY_OVERLOAD,
         /** As HEAVY_OVERLOAD, with equal rates for the gateways of a member. */
-        UNIFORM_OVERLOAD
+        UNIFORM_OVERLOAD,
+        /** As OVERLOAD, but the gateways of a member add equal rates to the standard load, as in the lab's bursts. */
+        BURST,
+        /** The same with 3 times the capacity. */
+        HEAVY_BURST
     }
 
     boolean isOverload() {
         return incident.compareTo(Incident.OVERLOAD) >= 0;
+    }
+
+    /** In a burst, validators delay envelopes to merge them, and their costs are fitted to hosts that do. */
+    boolean isBurst() {
+        return incident.compareTo(Incident.BURST) >= 0;
+    }
+
+    /** The highest rate at which the modelled validators keep p99 below 1.5 s, at scale 1. */
+    int getCapacity() {
+        return isBurst() ? 220_000 : 170_000;
+    }
+
+    double getOverloadRate() {
+        return getCapacity() * (incident == Incident.OVERLOAD || incident == Incident.BURST ? 1.2 : 3);
+    }
+
+    /** Validators turn it on during the first second of an overload. */
+    long getMergeDelayMillis(long nowMillis) {
+        return isBurst() ? Math.max(0, Math.min(400, (nowMillis - ONSET_MILLIS) / 2)) : 0;
+    }
+
+    /** Per unit. Busy hosts check signatures slowly, and then choose this limit. */
+    int getSignatureBudget() {
+        return isBurst() ? 140 / scale : Integer.MAX_VALUE;
     }
 
     boolean isWithinShare(int memberIndex) {

@@ -1,8 +1,10 @@
 package org.nauset.client.model;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,9 @@ final class ModelValidator {
 
     private static final int MIN_QUEUE_UNIT_COUNT = 3;
 
+    /** A merged run has at most this many envelopes. */
+    private static final int MAX_RUN_LENGTH = 50;
+
     private static final int HOLD_ROUND_COUNT = 4;
     private static final int MERGED_BYTES = Integer.BYTES + ModelCluster.PAYLOAD_BYTES;
 
@@ -40,8 +45,12 @@ final class ModelValidator {
 
     record Unit(List<Copy> copies, int signatureCount) {}
 
+    /** One gateway's copies that leave the queue together. */
+    private record Run(long startMillis, Queue<Copy> copies) {}
+
     private static final class MemberQueue {
-        final Queue<Copy> copies = new ArrayDeque<>();
+        final Queue<Run> runs = new ArrayDeque<>();
+        int copyCount;
         /** The consecutive units that left some of the copies waiting. */
         int missedUnitCount;
     }
@@ -61,6 +70,11 @@ final class ModelValidator {
     private final List<MemberQueue> memberQueues;
     /** The queues that are not empty, in the order of their next turn. */
     private final Queue<MemberQueue> activeQueues = new ArrayDeque<>();
+
+    /** Each gateway's newest run in a member's queue. It grows until a unit takes it. */
+    private final Map<ModelGateway, Run> queuedRuns = new HashMap<>();
+    /** The runs that wait for the merge delay, oldest first. */
+    private final Map<ModelGateway, Run> delayedRuns = new LinkedHashMap<>();
 
     private final List<Runnable> frozenTasks = new ArrayList<>();
     private Incident behavior = Incident.NONE;
@@ -87,7 +101,11 @@ final class ModelValidator {
         if (behavior == Incident.KILL) {
             connections.forEach(ModelConnection::resetConnection);
             connections.clear();
-            memberQueues.forEach(queue -> queue.copies.clear());
+            memberQueues.forEach(queue -> {
+                queue.runs.clear();
+                queue.copyCount = 0;
+            });
+            queuedRuns.clear();
             activeQueues.clear();
             queuedCount = 0;
         } else if (behavior == Incident.NONE) {
@@ -188,18 +206,28 @@ final class ModelValidator {
 
     /** Members take turns, each with one gateway's run. Consecutive copies of a gateway merge. */
     Unit createUnit() {
+        long maxStartMillis = cluster.getMillis() - cluster.scenario.getMergeDelayMillis(cluster.getMillis());
+        List.copyOf(Maps.filterValues(delayedRuns, run -> run.startMillis() <= maxStartMillis)
+                        .keySet())
+                .forEach(this::releaseRun);
         List<Copy> copies = new ArrayList<>();
         Map<ModelGateway, Long> lastSequences = new HashMap<>();
+        int signatureBudget = cluster.scenario.getSignatureBudget();
         int signatureCount = 0;
         while (!activeQueues.isEmpty()
+                && signatureCount < signatureBudget
                 && (copies.size() + 1) * MERGED_BYTES + (signatureCount + 1) * Envelope.OVERHEAD_BYTES <= unitBytes) {
             MemberQueue queue = activeQueues.element();
-            Copy copy = queue.copies.remove();
+            Copy copy = queue.runs.element().copies().remove();
+            boolean endsRun = queue.runs.element().copies().isEmpty();
+            if (endsRun) {
+                queue.runs.remove();
+            }
             queuedCount--;
-            if (queue.copies.isEmpty()) {
+            if (--queue.copyCount == 0) {
                 activeQueues.remove().missedUnitCount = 0;
             } else if (!hasPriority(copy)
-                    && !queue.copies.element().getGateway().equals(copy.getGateway())) {
+                    && !queue.runs.element().copies().element().getGateway().equals(copy.getGateway())) {
                 activeQueues.add(activeQueues.remove());
             }
             if (!isDuplicate(copy)) {
@@ -235,16 +263,41 @@ final class ModelValidator {
                     (long) HOLD_ROUND_COUNT * cluster.scenario.getRoundMillis(cluster.getMillis()),
                     () -> admitCopy(copy));
         } else if (queuedCount >= queueLimit
-                && queue.copies.size() * (hasPriority(copy) ? 1 : activeQueues.size()) >= queueLimit) {
+                && queue.copyCount * (hasPriority(copy) ? 1 : activeQueues.size()) >= queueLimit) {
             refuseCopy(copy);
         } else if (!isDuplicate(copy)) {
-            addClientWork(SIGNATURE_COST);
-            if (queue.copies.isEmpty()) {
-                activeQueues.add(queue);
-            }
-            queue.copies.add(copy);
-            queuedCount++;
+            addClientWork(copy.connection().continuesRequest() ? 0 : SIGNATURE_COST);
+            queueCopy(copy, queue);
         }
+    }
+
+    private void queueCopy(Copy copy, MemberQueue queue) {
+        boolean isMerging = cluster.scenario.getMergeDelayMillis(cluster.getMillis()) > 0;
+        Run run = queuedRuns.get(copy.getGateway());
+        if (isMerging && run != null && !run.copies().isEmpty() && run.copies().size() < MAX_RUN_LENGTH) {
+            run.copies().add(copy);
+            queue.copyCount++;
+            queuedCount++;
+        } else {
+            run = delayedRuns.computeIfAbsent(
+                    copy.getGateway(), gateway -> new Run(cluster.getMillis(), new ArrayDeque<>()));
+            run.copies().add(copy);
+            if (run.copies().size() == MAX_RUN_LENGTH || !isMerging) {
+                releaseRun(copy.getGateway());
+            }
+        }
+    }
+
+    private void releaseRun(ModelGateway gateway) {
+        MemberQueue queue = memberQueues.get(gateway.memberIndex);
+        if (queue.runs.isEmpty()) {
+            activeQueues.add(queue);
+        }
+        Run run = delayedRuns.remove(gateway);
+        queue.runs.add(run);
+        queuedRuns.put(gateway, run);
+        queue.copyCount += run.copies().size();
+        queuedCount += run.copies().size();
     }
 
     /** Stands for the weights that favor a member with a low rate in the whole cluster. */

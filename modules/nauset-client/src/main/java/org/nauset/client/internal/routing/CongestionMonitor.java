@@ -15,6 +15,15 @@ public final class CongestionMonitor {
     private static final long LINK_RETRY_DELAY_MILLIS = 2000;
     private static final long MAX_FLUSH_INTERVAL_MILLIS = 250;
 
+    /** A surge is more than this many flushes in one second, and more than SURGE_FACTOR times the usual number. */
+    private static final int SURGE_FLUSH_COUNT = 4;
+
+    private static final int SURGE_FACTOR = 3;
+    private static final int USUAL_RATE_SECONDS = 20;
+    private static final long SURGE_FLUSH_INTERVAL_MILLIS = 100;
+
+    private final SlidingCounter recentFlushes = new SlidingCounter(4, 250);
+    private final SlidingCounter usualFlushes = new SlidingCounter(USUAL_RATE_SECONDS, 1000);
     private final ClusterTiming timing;
     private final LinkPool pool;
     private final RandomGenerator random;
@@ -55,15 +64,21 @@ public final class CongestionMonitor {
     }
 
     /**
-     * How long to collect instructions for one request. As blocks fill, validators run short of processor time, and up to
-     * an eighth more latency buys fewer requests and more merged envelopes.
+     * Returns how long to collect instructions for the next request. As blocks fill, validators run short of processor time, and
+     * up to an eighth more latency buys fewer requests and more merged envelopes. A surge of many gateways would
+     * exhaust that time before any block shows it, so each one reacts to its own.
      */
-    public long getFlushIntervalMillis(long nowMillis) {
+    public long recordFlush(long nowMillis) {
+        recentFlushes.addCount(1, nowMillis);
+        usualFlushes.addCount(1, nowMillis);
         if (isClusterFull() && wasRefusedRecently(nowMillis)) {
             return MAX_FLUSH_INTERVAL_MILLIS;
         }
         double fullness = timing.getFullness();
-        return Math.min(MAX_FLUSH_INTERVAL_MILLIS, (long) (fullness * fullness * timing.getLatencyMillis() / 8));
+        boolean isSurge = recentFlushes.getSum(nowMillis)
+                > Math.max(SURGE_FLUSH_COUNT, SURGE_FACTOR * usualFlushes.getSum(nowMillis) / USUAL_RATE_SECONDS);
+        return Math.max(isSurge ? SURGE_FLUSH_INTERVAL_MILLIS : 0, Math.min(MAX_FLUSH_INTERVAL_MILLIS, (long)
+                (fullness * fullness * timing.getLatencyMillis() / 8)));
     }
 
     /** @param isRefusal true for OVERLOADED, and false for a backlog report */
@@ -89,8 +104,6 @@ public final class CongestionMonitor {
         }
         if (isConfirmedByBlocks || (refusingCount >= 2 && 2 * refusingCount > links.size())) {
             confirmedRefusalMillis = nowMillis;
-            // The remaining validators are probably full too, so they first get only a sample.
-            links.stream().filter(Link::isIdle).forEach(other -> other.window.reduceLimit(true, nowMillis));
         }
     }
 }

@@ -38,6 +38,8 @@ public final class UnitCreator {
     private static final long MAX_LAG_INTERVAL_MILLIS = 300;
     /** About what a busy host checks, so that less than one round of signatures is left when the next round begins. */
     private static final int UNCHECKED_COUNT_PER_MILLISECOND = 10;
+    /** Faster validators set the pace, so a slow one may never finish its checks. Its gateways wait at most this long. */
+    private static final long MAX_CHECK_INTERVAL_MILLIS = 500;
 
     /** Half of the time after which health checks, also those of peers, miss a checkpoint or a unit. */
     private static final long MAX_IDLE_INTERVAL_MILLIS = 2500;
@@ -142,7 +144,7 @@ public final class UnitCreator {
      */
     private static long computeLagIntervalMillis(long uncertifiedCount, int uncheckedCount) {
         return Math.max(
-                uncheckedCount / UNCHECKED_COUNT_PER_MILLISECOND,
+                Math.min(uncheckedCount / UNCHECKED_COUNT_PER_MILLISECOND, MAX_CHECK_INTERVAL_MILLIS),
                 Math.clamp(
                         (uncertifiedCount - MAX_UNPACED_HEIGHT_COUNT) * INTERVAL_PER_HEIGHT_MILLIS,
                         0,

@@ -143,8 +143,9 @@ public final class EnvelopeVerification {
         while (openTaskCount < MAX_OPEN_TASK_COUNT && !(assignedQueue.isEmpty() && orderedQueue.isEmpty())) {
             Queue<UnitVerdicts> queue = assignedQueue.isEmpty() ? orderedQueue : assignedQueue;
             UnitVerdicts verdicts = queue.element();
-            boolean isNeeded =
-                    !verdicts.isAllValid() && verdicts.unit.getReference().round() >= graph.getFloor();
+            boolean isNeeded = !verdicts.isAllValid()
+                    && !verdicts.isReleased
+                    && verdicts.unit.getReference().round() >= graph.getFloor();
             if (isNeeded) {
                 startTask(verdicts);
             }
@@ -179,6 +180,7 @@ public final class EnvelopeVerification {
     public void releaseUnit(UnitReference unit) {
         UnitVerdicts verdicts = findVerdicts(unit);
         if (verdicts != null) {
+            verdicts.isReleased = true;
             verdictsByUnit.removeValue(unit.round(), unit.creator(), verdicts);
         }
     }

@@ -17,6 +17,8 @@ public final class UnitVerdicts {
     int openTaskCount;
     boolean isQueued;
     boolean isAssigned;
+    /** The unit is in a block, possibly a downloaded one, so its remaining checks are needless. */
+    boolean isReleased;
     /** A pass that began before the unit was ordered may have lacked the keys that its batch enrols. */
     boolean needsOrderedPass;
 

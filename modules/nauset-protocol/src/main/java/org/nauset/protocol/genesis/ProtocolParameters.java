@@ -66,15 +66,15 @@ public record ProtocolParameters(
         }
     }
 
-    /** The unit limits bound one round of a flooding cluster to 8 MiB and 32,768 signatures (journal/flooding.md). */
+    /** The unit limits bound one round of a flooding cluster to 10 MiB and 12,288 signatures (journal/flooding.md). */
     public static ProtocolParameters createDefaults(int validatorCount) {
         Genesis.checkValidatorCount(validatorCount);
         int maxEnvelopeBytes = 64 << 10;
         return new ProtocolParameters(
                 32 << 10,
                 maxEnvelopeBytes,
-                Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, (8 << 20) / validatorCount)),
-                32_768 / validatorCount,
+                Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, (10 << 20) / validatorCount)),
+                12_288 / validatorCount,
                 131_072 / validatorCount,
                 "110",
                 Genesis.computeFaultBound(validatorCount) + 1,

@@ -1,5 +1,7 @@
 package org.nauset.validator.submission;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -12,7 +14,6 @@ import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
@@ -23,8 +24,7 @@ import org.nauset.protocol.genesis.Genesis;
 final class ClusterModel {
     static final int VALIDATOR_COUNT = 16;
 
-    private static final Genesis GENESIS =
-            DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, new Random(1)).genesis();
+    private static final int GATEWAYS_PER_MEMBER = 9000 / VALIDATOR_COUNT;
 
     /** Envelopes of one member that arrive at one validator. */
     record Flow(int memberIndex, int validatorIndex, double ratePerSecond) {}
@@ -38,14 +38,24 @@ final class ClusterModel {
     private final TestEnvelopes envelopes = new TestEnvelopes();
     private final Random random = new Random(3);
     private final Histogram latencies = new Histogram(3);
-    private final List<SubmissionQueue> queues = IntStream.range(0, VALIDATOR_COUNT)
-            .mapToObj(index -> new SubmissionQueue(GENESIS, index, clock, () -> {}, latencies::recordValue))
-            .toList();
+    private final List<SubmissionQueue> queues;
+    private final boolean hasChains;
+    private final Table<Flow, Integer, Envelope> newestEnvelopes = HashBasedTable.create();
     private final Deque<List<List<Envelope>>> unitsByRound = new ArrayDeque<>();
     private final int capacityPerSecond;
     private long[] refusedCounts = new long[VALIDATOR_COUNT];
 
+    /** Envelopes never merge, and the units have the limits of release 0.1.0. */
     ClusterModel(int capacityPerSecond, int finalityRoundCount) {
+        this(TestEnvelopes.createReleasedGenesis(), /* hasChains= */ false, capacityPerSecond, finalityRoundCount);
+    }
+
+    /** @param hasChains whether a flow consists of gateways with Zipf rates, whose envelopes continue one another */
+    ClusterModel(Genesis genesis, boolean hasChains, int capacityPerSecond, int finalityRoundCount) {
+        queues = IntStream.range(0, VALIDATOR_COUNT)
+                .mapToObj(index -> new SubmissionQueue(genesis, index, clock, () -> {}, latencies::recordValue))
+                .toList();
+        this.hasChains = hasChains;
         this.finalityRoundCount = finalityRoundCount;
         this.capacityPerSecond = capacityPerSecond;
     }
@@ -98,9 +108,20 @@ final class ClusterModel {
         }
     }
 
+    /** A member has two flows. */
+    private Envelope continueChain(Flow flow) {
+        int gatewayIndex = (int) Math.pow(GATEWAYS_PER_MEMBER / 2.0, random.nextDouble());
+        Envelope previous = newestEnvelopes.get(flow, gatewayIndex);
+        Envelope envelope = previous == null
+                ? envelopes.createEnvelope(flow.memberIndex(), gatewayIndex, 0, 1, 0)
+                : envelopes.createContinuation(previous);
+        newestEnvelopes.put(flow, gatewayIndex, envelope);
+        return envelope;
+    }
+
     private void submitEnvelopes(Flow flow, int envelopeCount) {
         for (int index = 0; index < envelopeCount; index++) {
-            Envelope envelope = envelopes.createEnvelope(flow.memberIndex(), 0, 1, 0);
+            Envelope envelope = hasChains ? continueChain(flow) : envelopes.createEnvelope(flow.memberIndex(), 0, 1, 0);
             if (queues.get(flow.validatorIndex()).submitEnvelope(envelope, flow.memberIndex(), _ -> true, (_, _) -> {})
                     != AdmissionResult.ACCEPTED) {
                 refusedCounts[flow.memberIndex()]++;

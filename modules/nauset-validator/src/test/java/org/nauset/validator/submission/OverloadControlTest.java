@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.validator.submission.ClusterModel.Flow;
 import org.nauset.validator.submission.ClusterModel.Result;
 
@@ -37,6 +40,17 @@ final class OverloadControlTest {
         model.runLoad(createZipfFlows(40_000, 16), roundMillis, 0, 5);
         assertThat(model.runLoad(createZipfFlows(40_000, 11), roundMillis, 1_000, 10)
                         .refusedCounts())
+                .containsOnly(0L);
+    }
+
+    /** The default max_unit_envelopes relies on merging. */
+    @Test
+    void refusesNothingWithTheDefaultLimitsAfterAStallInLongRounds() {
+        Genesis genesis = DealtCluster.dealLocalCluster(ClusterModel.VALIDATOR_COUNT, 1, new Random(1))
+                .genesis();
+        ClusterModel model = new ClusterModel(genesis, /* hasChains= */ true, 128_000, 6);
+
+        assertThat(model.runLoad(createZipfFlows(40_000, 11), 215, 1_000, 10).refusedCounts())
                 .containsOnly(0L);
     }
 

@@ -101,9 +101,7 @@ final class InFlightLimit {
                     ? hasRefused || inFlightCount >= referenceCount
                     : hasRefused && overloadScore >= OVERLOAD_SCORE) {
                 // In a full cluster, periods without a receipt are part of the overload; otherwise, of a failover.
-                step = isConfirmed && congestion.wasRefusedRecently(nowMillis)
-                        ? MAX_SCORE_STEP
-                        : Math.min(periodCount, congestion.isClusterFull() ? MAX_SCORE_STEP : 1);
+                step = Math.min(periodCount, congestion.isClusterFull() ? MAX_SCORE_STEP : 1);
             }
             if (overloadScore == 0) {
                 referenceCount = inFlightCount;

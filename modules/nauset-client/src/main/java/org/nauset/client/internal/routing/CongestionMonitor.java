@@ -54,10 +54,6 @@ public final class CongestionMonitor {
         return timing.hasBacklogReport(nowMillis);
     }
 
-    public boolean wasRefusedRecently(long nowMillis) {
-        return nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS;
-    }
-
     /** True while a recent outage, stall or sharp slowdown of the whole cluster explains a backlog. */
     public boolean isRecovering(long nowMillis) {
         return timing.isRecovering(nowMillis);
@@ -71,7 +67,7 @@ public final class CongestionMonitor {
     public long recordFlush(long nowMillis) {
         recentFlushes.addCount(1, nowMillis);
         usualFlushes.addCount(1, nowMillis);
-        if (isClusterFull() && wasRefusedRecently(nowMillis)) {
+        if (isClusterFull() && nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS) {
             return MAX_FLUSH_INTERVAL_MILLIS;
         }
         double fullness = timing.getFullness();

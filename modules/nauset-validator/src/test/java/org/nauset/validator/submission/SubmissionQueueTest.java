@@ -26,6 +26,7 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
 
 final class SubmissionQueueTest {
@@ -57,7 +58,8 @@ final class SubmissionQueueTest {
         List<Envelope> unordered = queue.takeEnvelopes(ancestry);
         ProposalBuilder proposal = new ProposalBuilder(GENESIS.createCommittee(), 0).removeMember(1);
         IntStream.range(16, 65).mapToObj(SampleChange::createMember).forEach(proposal::putMember);
-        queue.setCommittee(proposal.build().committee());
+        ProtocolParameters parameters = ProtocolParameters.createDefaults(64);
+        queue.setCommittee(proposal.setParameters(parameters).build().committee());
         queue.requeueEnvelopes(unordered);
 
         assertThat(queue.takeEnvelopes(ancestry)).isEqualTo(unordered);
@@ -65,7 +67,7 @@ final class SubmissionQueueTest {
             assertThat(submitEnvelope(envelopes.createEnvelope(64, gateway, 0, 1, 10)))
                     .isEqualTo(AdmissionResult.ACCEPTED);
         }
-        assertThat(queue.takeEnvelopes(ancestry)).hasSize(UNIT_ENVELOPES / 4);
+        assertThat(queue.takeEnvelopes(ancestry)).hasSize(parameters.maxUnitEnvelopes());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,7 +24,8 @@ class FloodPacingTest {
     private static final List<Integer> HONEST_INDEXES = List.of(3, 4, 5, 6, 7, 8, 9);
 
     /** Runs the verification tasks one after another, and everything else at once. */
-    private record SlowVerificationHost(Host.Scheduler scheduler, Queue<Runnable> openTasks) implements Host {
+    private record SlowVerificationHost(Host.Scheduler scheduler, long signatureMicros, Queue<Runnable> openTasks)
+            implements Host {
         @Override
         public void scheduleStep(Runnable step) {
             scheduler.scheduleAction(0, step);
@@ -37,7 +39,7 @@ class FloodPacingTest {
             }
             openTasks.add(() -> {
                 T checkedCount = task.get();
-                scheduler.scheduleAction(SIGNATURE_MICROS * (Integer) checkedCount, () -> {
+                scheduler.scheduleAction(signatureMicros * (Integer) checkedCount, () -> {
                     openTasks.remove();
                     if (!openTasks.isEmpty()) {
                         openTasks.element().run();
@@ -51,17 +53,37 @@ class FloodPacingTest {
         }
     }
 
-    @Test
-    void roundsDoNotOutrunTheSignatureChecks() {
+    private static ProcessTiming createTiming(long signatureMicros) {
+        return new ProcessTiming(
+                (scheduler, _) -> new SlowVerificationHost(scheduler, signatureMicros, new ArrayDeque<>()), 0, 0, 0);
+    }
+
+    private static ScriptedCluster startFlood(Map<Integer, ProcessTiming> timingsByValidator) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.validatorCount = FLOODER_COUNT + HONEST_INDEXES.size();
-            script.timing = new ProcessTiming(
-                    (scheduler, _) -> new SlowVerificationHost(scheduler, new ArrayDeque<>()), 0, 0, 0);
+            script.timing = createTiming(SIGNATURE_MICROS);
+            script.timingsByValidator = timingsByValidator;
             script.lies = List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD, List.of(0, 1, 2), 2));
         });
         // The flooders repeat these envelopes.
         IntStream.range(0, 600)
                 .forEach(sequence -> cluster.submitEnvelope(FLOODER_COUNT, cluster.signInstructions(sequence, "")));
+        return cluster;
+    }
+
+    @Test
+    void validatorThatIsTooSlowForItsChecksStillCreatesUnits() {
+        ScriptedCluster cluster = startFlood(Map.of(9, createTiming(20 * SIGNATURE_MICROS)));
+
+        cluster.runLoad(600, 500, HONEST_INDEXES);
+
+        assertThat(cluster.getStatus(9).lastSignedRound())
+                .isGreaterThan(cluster.getStatus(9).quorumRound() - 8);
+    }
+
+    @Test
+    void roundsDoNotOutrunTheSignatureChecks() {
+        ScriptedCluster cluster = startFlood(Map.of());
         long startRound = cluster.getStatus(FLOODER_COUNT).quorumRound();
 
         for (int sequence = 600; sequence < 900; sequence += 10) {

@@ -4,8 +4,8 @@ In the `flood` action, f validators fill every unit with validly signed envelope
 and invented attestations without pause. All runs: four-core hosts, `atlantic`, 40,000 instructions per second. The target is a
 p99 of 1.5 s.
 
-**Decision.** All requesting peers share one serving budget, verifiers that attest nothing are replaced, and a full round is
-8 MiB.
+**Decision.** All requesting peers share one serving budget, verifiers that attest nothing are replaced, rounds wait for
+signature checks, and a full round is 10 MiB and 12,288 signatures. [Flood pacing](flood-pacing.md) continues this entry.
 
 ## First attempts, 64 validators
 

@@ -27,3 +27,6 @@ cache, and indexes of 9,000 gateways at that length, were not measured.
 Sealed segments leave the page cache six segments later, because a virtual machine's first use of a page costs about 4 s per GB. In a
 prototype run on 64 hosts the store's CPU time fell from 0.31 to 0.14 cores; on one machine it gained nothing. This was not measured
 again. Since older reads are now cold, a block's units are read in file order instead of batch order; that change was not timed.
+
+The count is now two. With six, the write thread of a new host used 0.2 cores in an overload, and 0.07 once the first 900 MB were written.
+Both throughput runs that showed this had their onset before that point. The new count was not measured by itself.

@@ -137,6 +137,10 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
 
     @Override
     public void multicast(BitSet memberIndexes, PeerMessage message, Bytes encoded) {
+        if (peers.isEmpty()) {
+            // Before the first setPeers, there is no send budget either.
+            return;
+        }
         SendBudget.SharedFrame frame = createFrame(message, encoded);
         for (LinkPair links : peers.values()) {
             if (memberIndexes.get(links.live().peerIndex)) {

@@ -239,6 +239,17 @@ class PeerTransportTest {
         TransportCluster.waitUntilLinked(server, 0, cluster.startNode(1), 1);
     }
 
+    /** A core broadcasts while it replays a log with a fork, and its peers are set only after the replay. */
+    @Test
+    void dropsABroadcastThatPrecedesThePeerSet() {
+        Node node = cluster.createNode(0, cluster.createIdentity(0), cluster.addresses.get(0), cluster.addresses);
+
+        node.broadcast(new RecoveryRequest(1));
+        node.transport.flushFrames();
+
+        assertThat(node.transport.getSendQueueBytes()).isZero();
+    }
+
     @Test
     void connectsAnAddedMemberAndRefusesARemovedOne() throws Exception {
         Node server = cluster.startNode(0);

@@ -109,6 +109,18 @@ final class TransportCluster implements AutoCloseable {
             TlsIdentity identity,
             NetworkAddress listenAddress,
             List<NetworkAddress> peerAddresses) {
+        Node node = createNode(validatorIndex, identity, listenAddress, peerAddresses);
+        node.transport.setPeers(createPeerSet(index -> List.of(getValidatorKey(index))));
+        node.transport.start();
+        return node;
+    }
+
+    /** The node has no peers, and is not started. */
+    Node createNode(
+            int validatorIndex,
+            TlsIdentity identity,
+            NetworkAddress listenAddress,
+            List<NetworkAddress> peerAddresses) {
         PeerTransport transport = new PeerTransport(
                 new TransportSettings(
                         context.getSigningContext(),
@@ -127,8 +139,6 @@ final class TransportCluster implements AutoCloseable {
                 () -> {},
                 failures::add);
         resources.addFirst(transport);
-        transport.setPeers(createPeerSet(index -> List.of(getValidatorKey(index))));
-        transport.start();
         return new Node(transport);
     }
 

@@ -135,7 +135,10 @@ class StoredArchiveTest {
     }
 
     private void assertAuditMatchesTheRelease() throws Exception {
-        assertThat(runAudit("verify")).isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("audit.json")));
+        // The release's fields, followed by the one that it lacks.
+        assertThat(runAudit("verify"))
+                .isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("audit.json"))
+                        .replace("}", ",\"epoch_end_heights\":[]}"));
         String gatewayId = readFixtureJson("receipt.json").get("gateway").asText();
         Path payloadFile = directory.resolve("payload");
         Files.deleteIfExists(payloadFile);

@@ -75,5 +75,5 @@ Each older overload rule was switched off in turn.
 
 ## Still open
 
-At three times the capacity, the model still refuses up to 0.001% of the instructions within the share at the onset, and the worst such
-member's p99 is 2.8 to 3.0 s.
+At three times the capacity, the model still refuses up to 0.005% of the instructions within the share at the onset, and the worst such
+member's p99 is 3.0 to 3.6 s (three seeds). The run on hosts had neither.

@@ -1,5 +1,6 @@
 package org.nauset.protocol.genesis;
 
+import java.util.List;
 import java.util.function.ToIntFunction;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.ByteReader;
@@ -68,13 +69,17 @@ public record ProtocolParameters(
 
     /** The unit limits bound one round of a flooding cluster to 10 MiB and 12,288 signatures (journal/flooding.md). */
     public static ProtocolParameters createDefaults(int validatorCount) {
+        return createForRoundLimits(validatorCount, 10 << 20, 12_288);
+    }
+
+    private static ProtocolParameters createForRoundLimits(int validatorCount, int roundBytes, int roundEnvelopeCount) {
         Genesis.checkValidatorCount(validatorCount);
         int maxEnvelopeBytes = 64 << 10;
         return new ProtocolParameters(
                 32 << 10,
                 maxEnvelopeBytes,
-                Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, (10 << 20) / validatorCount)),
-                12_288 / validatorCount,
+                Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, roundBytes / validatorCount)),
+                roundEnvelopeCount / validatorCount,
                 131_072 / validatorCount,
                 "110",
                 Genesis.computeFaultBound(validatorCount) + 1,
@@ -85,12 +90,18 @@ public record ProtocolParameters(
                 256);
     }
 
-    /** The parameters for another validator count. Those that have the old count's default get the new count's. */
+    /** The parameters for another validator count. Those that have the old count's default, or its 0.1.0 default, get the new count's. */
     public ProtocolParameters adaptToValidatorCount(int oldCount, int newCount) {
-        ProtocolParameters oldDefaults = createDefaults(oldCount);
+        if (newCount == oldCount) {
+            return this;
+        }
+        List<ProtocolParameters> oldDefaults =
+                List.of(createDefaults(oldCount), createForRoundLimits(oldCount, 8 << 20, 32_768));
         ProtocolParameters newDefaults = createDefaults(newCount);
-        ToIntFunction<ToIntFunction<ProtocolParameters>> adapter = getter ->
-                getter.applyAsInt(getter.applyAsInt(this) == getter.applyAsInt(oldDefaults) ? newDefaults : this);
+        ToIntFunction<ToIntFunction<ProtocolParameters>> adapter = getter -> getter.applyAsInt(
+                oldDefaults.stream().mapToInt(getter).anyMatch(value -> value == getter.applyAsInt(this))
+                        ? newDefaults
+                        : this);
         return new ProtocolParameters(
                 maxPayloadBytes,
                 maxEnvelopeBytes,

@@ -44,13 +44,17 @@ final class OverloadControlTest {
     }
 
     /** The default max_unit_envelopes relies on merging. */
-    @Test
-    void refusesNothingWithTheDefaultLimitsAfterAStallInLongRounds() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 140, 215})
+    void refusesNothingWithTheDefaultLimitsAfterAStallOrFailover(int roundMillis) {
         Genesis genesis = DealtCluster.dealLocalCluster(ClusterModel.VALIDATOR_COUNT, 1, new Random(1))
                 .genesis();
         ClusterModel model = new ClusterModel(genesis, /* hasChains= */ true, 128_000, 6);
 
-        assertThat(model.runLoad(createZipfFlows(40_000, 11), 215, 1_000, 10).refusedCounts())
+        assertThat(model.runLoad(createZipfFlows(40_000, 11), roundMillis, 1_000, 10)
+                        .refusedCounts())
+                .containsOnly(0L);
+        assertThat(model.runLoad(createZipfFlows(60_000, 11), roundMillis, 0, 1).refusedCounts())
                 .containsOnly(0L);
     }
 

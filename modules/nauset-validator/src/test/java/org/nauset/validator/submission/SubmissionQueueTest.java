@@ -59,7 +59,7 @@ final class SubmissionQueueTest {
         ProposalBuilder proposal = new ProposalBuilder(GENESIS.createCommittee(), 0).removeMember(1);
         IntStream.range(16, 65).mapToObj(SampleChange::createMember).forEach(proposal::putMember);
         ProtocolParameters parameters = ProtocolParameters.createDefaults(64);
-        queue.setCommittee(proposal.setParameters(parameters).build().committee());
+        queue.setCommittee(proposal.build().committee());
         queue.requeueEnvelopes(unordered);
 
         assertThat(queue.takeEnvelopes(ancestry)).isEqualTo(unordered);

@@ -52,4 +52,4 @@ the limit is 300 ms so that 100 rounds without a checkpoint still take under 30 
 - The slow backlog, which also delayed restarts, has [its own entry](backlog-fetch.md).
 - Pacing has one run. It may have cost the flood 0.7 s, and has not been measured at high load, on `global` or on 150 hosts.
 - On one machine, 64 validators at 4,000/s had a p99 of 4,175 ms at `6cab99e`, against 1,277 ms for release 0.1.0 with the same
-  independent load, one run each. The cause is not known; each gateway now keeps about seven connections instead of one.
+  independent load, one run each. One cause was [found later](one-machine-runs.md#independent-gateways).

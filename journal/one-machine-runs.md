@@ -95,3 +95,16 @@ checked, and no run had a violation or an unfinished instruction.
 The runs of `6c93fd3` alternated with four of the unmodified baseline, which all failed after the load, when its lab listed result
 files that were being renamed. So the baseline above has today's `ResultFiles.java` and no other change. During its first run the
 hypervisor withheld about 5% of the CPU time. Each commit used its own load generator, and only the later ones have an AOT cache.
+
+## Independent gateways
+
+With the new client, 64 validators had a p99 of 4,175 ms. At 4,000/s the median gateway sends once in 10 s, so it kept its initial timeout of
+920 ms, below this cluster's latency, and most of its instructions started a search. In the gateway model with rounds of 170 ms, an initial
+timeout of 1,520 ms cut the requests per instruction from 2.3 to 0.94, and the duplicates from 26% to none.
+
+A real run with that change gave 1,514 ms. The run without it collapsed, but it also waited 1,660 s for the hypervisor, so the pair
+proves little. At `73ce150`, two runs gave 3,233 and 1,366 ms. In the profiled run, the 63,000 connections took about 45 s of the warm-up, and
+afterwards the validators used these cores: consensus 5.8, peer loops 4.9, signatures 3.2, checkpoints 2.9, client loops 2.6 (1.5 with 0.1.0),
+compilers 2.0 and the history thread 0.9. None of that fixed cost has been reduced.
+
+16 validators at 40,000/s still collapse in some runs: one of two at `6cab99e`, and the only run at `73ce150`. The cause has not been profiled.

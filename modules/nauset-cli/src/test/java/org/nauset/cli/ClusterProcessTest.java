@@ -283,7 +283,6 @@ class ClusterProcessTest {
     @Test
     @Timeout(value = 5, unit = TimeUnit.MINUTES)
     void exportsAForkProofFromARunningValidator() throws Exception {
-
         while (!runReaderCommand("status", "--validator=0")
                 .assertSuccess()
                 .output()

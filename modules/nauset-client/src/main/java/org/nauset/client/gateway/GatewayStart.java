@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.query.HedgedCaller;
 import org.nauset.client.internal.transport.CallbackGuard;

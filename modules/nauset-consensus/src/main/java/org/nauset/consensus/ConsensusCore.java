@@ -27,13 +27,7 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fetch.DeliveryTracker;
 import org.nauset.consensus.fetch.FetchServer;
 import org.nauset.consensus.fetch.UnitFetcher;
-import org.nauset.consensus.fork.AlertCertificates;
-import org.nauset.consensus.fork.AlertSender;
-import org.nauset.consensus.fork.AlertSigner;
-import org.nauset.consensus.fork.ForkAnnouncer;
-import org.nauset.consensus.fork.ForkFetchPolicy;
-import org.nauset.consensus.fork.ForkRegistry;
-import org.nauset.consensus.fork.VariantQuota;
+import org.nauset.consensus.fork.ForkHandler;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.Alert;
@@ -81,7 +75,6 @@ import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
@@ -109,13 +102,7 @@ public final class ConsensusCore implements EpochCore {
     private final DeliveryTracker deliveries;
     private final UnitFetcher fetcher;
     private final FetchServer fetchServer;
-    private final ForkRegistry forks;
-    private final AlertCertificates certificates;
-    private final VariantQuota quota;
-    private final ForkAnnouncer announcer;
-    private final ForkFetchPolicy forkFetchPolicy;
-    private final AlertSender alertSender;
-    private final AlertSigner alertSigner;
+    private final ForkHandler forks;
     /** The signers of an invalid beacon, checkpoint or alert share. */
     private final BitSet shareOffenders = new BitSet();
 
@@ -127,7 +114,6 @@ public final class ConsensusCore implements EpochCore {
     private final RecoveryProtocol recovery;
     private final LoadEstimator load;
     private final OwnEnvelopes ownEnvelopes;
-
     private final UnitCreator creator;
     private final PeerHeights peerHeights;
     private final HistoryReports historyReports;
@@ -155,17 +141,10 @@ public final class ConsensusCore implements EpochCore {
         pendingUnits = new PendingUnits(committee, settings.tuning().pendingUnitBytes());
         ParentResolver resolver = new ParentResolver(graph, pendingUnits);
         admission = new UnitAdmission(committee, graph, pendingUnits, resolver, ports, new AdmissionListener());
-        forks = new ForkRegistry(context);
-        certificates = new AlertCertificates(context, graph, forks, this::requestPendingRetry);
-        quota = new VariantQuota(context, forks);
-        announcer = new ForkAnnouncer(context, graph, forks, quota, this::pushVariants);
-        forkFetchPolicy = new ForkFetchPolicy(context, forks, quota);
-        alertSender = new AlertSender(context, graph, forks, certificates, quota, announcer, shareOffenders);
-        alertSigner = new AlertSigner(context, graph, forks);
-
+        forks = new ForkHandler(context, graph, pendingUnits, shareOffenders, new ForkCallbacks());
         deliveries = new DeliveryTracker(context);
-        fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forkFetchPolicy, deliveries);
-        fetchServer = new FetchServer(context, graph, alertSender, certificates);
+        fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries);
+        fetchServer = new FetchServer(context, graph, forks.getAlertSender(), forks.getCertificates());
         beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
         orderer =
                 new Orderer(validatorCount, committee.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
@@ -199,8 +178,7 @@ public final class ConsensusCore implements EpochCore {
                 historyReports,
                 new HeldUnits(committee, graph, pendingUnits, verification::isAttested));
         syncServer = new SyncServer(validatorCount, ports);
-        statusExchange =
-                new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks, alertSender);
+        statusExchange = new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks);
     }
 
     /** See {@link RecoveryProtocol#inheritPermission}. */
@@ -211,11 +189,7 @@ public final class ConsensusCore implements EpochCore {
     @Override
     public void start() {
         chain.replayStore();
-        Map<String, Bytes> safetyRecords = ports.store().getSafetyRecords();
-        forks.loadRecords(safetyRecords);
-        certificates.loadRecords(safetyRecords);
-        alertSender.loadRecords(safetyRecords);
-        alertSigner.loadRecords(safetyRecords);
+        forks.loadRecords(ports.store().getSafetyRecords());
         ports.store().replayUnits(graph.getFloor(), logged -> {
             SignedHeader header = logged.unit().signedHeader();
             if (header.getHeader().creator() == context.getOwnIndex()) {
@@ -243,7 +217,6 @@ public final class ConsensusCore implements EpochCore {
         switch (verified.getMessage()) {
             case UnitMessage message -> {
                 recovery.observeHeader(message.unit().signedHeader());
-
                 fetcher.observeUnit(
                         peer, message, admission.receiveUnit(peer, verified.getUnit(), message.strongParentDigests()));
             }
@@ -257,22 +230,16 @@ public final class ConsensusCore implements EpochCore {
             case CheckpointShare share -> chain.handleShare(peer, share);
             case Attestation attestation ->
                 verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
-
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
                 statusExchange.handleStatus(peer, status);
             }
             case RecoveryRequest request -> recovery.handleRequest(peer, request);
             case RecoveryReply reply -> recovery.handleReply(peer, reply);
-            case ForkProofMessage(ForkProof proof) -> {
-                if (forks.verifyNewProof(peer, proof)) {
-                    handleForkProof(proof);
-                }
-                forkFetchPolicy.observeProof(peer, proof.getForker());
-            }
-            case Alert alert -> alertSigner.handleAlert(peer, alert);
-            case AlertShare share -> alertSender.handleShare(peer, share);
-            case AlertCertificate certificate -> certificates.handleCertificate(peer, certificate);
+            case ForkProofMessage(ForkProof proof) -> forks.handlePeerProof(peer, proof);
+            case Alert alert -> forks.handleAlert(peer, alert);
+            case AlertShare share -> forks.handleShare(peer, share);
+            case AlertCertificate certificate -> forks.handleCertificate(peer, certificate);
             case ResharingMessage _ -> {}
             case BlockRequest request -> syncServer.handleBlockRequest(peer, request);
             case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
@@ -292,8 +259,7 @@ public final class ConsensusCore implements EpochCore {
         }
         ports.store().runMaintenance(context.getNowMillis());
         chain.certifyBlocks();
-        long deadlineMillis = Math.min(synchronizer.runStep(), alertSender.sendAlertsIfDue());
-        deadlineMillis = Math.min(deadlineMillis, announcer.announceForksIfDue());
+        long deadlineMillis = Math.min(synchronizer.runStep(), forks.runStep());
         if (context.getNowMillis() >= pendingRetryMillis) {
             pendingRetryMillis = context.getNowMillis() + PENDING_RETRY_MILLIS;
             admission.retryPendingUnits();
@@ -423,57 +389,53 @@ public final class ConsensusCore implements EpochCore {
         admission.admitOwnUnit(unit, strongParentDigests, location);
     }
 
-    private void handleForkProof(ForkProof proof) {
-        if (!forks.isMuted(proof.getForker())) {
-            forks.addProof(proof);
-            // A lost disk may have sent two alerts. Peers sign one more, and a quota can need two.
-            if (signing.isConfirmed(chain.getCertifiedHeight())) {
-                quota.openQuota(
-                        proof,
-                        Math.max(graph.getHighestRound(), peerHeights.getClusterHeight()),
-                        pendingUnits.listUnits());
-            }
-            forkFetchPolicy.handleMuting(proof.getForker());
-            requestPendingRetry();
-        }
-    }
-
-    private void pushVariants(List<UnitReference> variants) {
-        fetchServer.pushVariants(variants);
-    }
-
     private void requestPendingRetry() {
         pendingRetryMillis = Long.MIN_VALUE;
+    }
+
+    private final class ForkCallbacks implements ForkHandler.Callbacks {
+        @Override
+        public boolean canOpenQuota() {
+            return signing.isConfirmed(chain.getCertifiedHeight());
+        }
+
+        @Override
+        public long getClusterHeight() {
+            return peerHeights.getClusterHeight();
+        }
+
+        @Override
+        public void pushVariants(List<UnitReference> variants) {
+            fetchServer.pushVariants(variants);
+        }
+
+        @Override
+        public void requestPendingRetry() {
+            ConsensusCore.this.requestPendingRetry();
+        }
     }
 
     private final class AdmissionListener implements UnitAdmission.Listener {
         @Override
         public void handleForkProof(ForkProof proof) {
-            ConsensusCore.this.handleForkProof(proof);
+            forks.handleVerifiedProof(proof);
         }
 
         @Override
         public void requestPermission(int peer, UnitReference reference) {
-            if (certificates.lacksCertificate(reference)) {
-                quota.chargeUnit(peer, reference);
-            }
+            forks.requestPermission(peer, reference);
         }
 
         @Override
         public UnitAdmission.Permission getPermission(UnitReference reference) {
-            if (!certificates.lacksCertificate(reference) || quota.isPermitted(reference)) {
-                return UnitAdmission.Permission.GRANTED;
-            }
-            return certificates.isVerifyingCertificate(reference)
-                    ? UnitAdmission.Permission.UNDECIDED
-                    : UnitAdmission.Permission.DENIED;
+            return forks.getPermission(reference);
         }
 
         @Override
         public void handleAdmittedUnit(AdmittedUnit unit) {
             UnitHeader header = unit.getHeader();
             fetcher.handleAdmittedUnit(unit);
-            announcer.handleAdmittedUnit(unit);
+            forks.handleAdmittedUnit(unit);
             if (!forks.isMuted(header.creator())) {
                 fetchServer.forwardUnit(unit);
             }
@@ -537,8 +499,7 @@ public final class ConsensusCore implements EpochCore {
             orderer.pruneBelow(floor);
             beacon.pruneDecided(chain.getDecidedHeight());
             verification.pruneCertified();
-            certificates.pruneCertificates();
-            alertSender.pruneAlerts();
+            forks.pruneAlerts();
             ownEnvelopes.requeueBelow(floor);
             requestPendingRetry();
         }

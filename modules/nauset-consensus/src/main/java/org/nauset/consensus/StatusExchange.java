@@ -9,8 +9,7 @@ import org.nauset.consensus.creation.UnitCreator;
 import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fetch.DeliveryTracker;
-import org.nauset.consensus.fork.AlertSender;
-import org.nauset.consensus.fork.ForkRegistry;
+import org.nauset.consensus.fork.ForkHandler;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.Ping;
 import org.nauset.consensus.message.Pong;
@@ -37,8 +36,7 @@ final class StatusExchange {
     private final DeliveryTracker deliveries;
     private final BlockChain chain;
     private final UnitCreator creator;
-    private final ForkRegistry forks;
-    private final AlertSender alerts;
+    private final ForkHandler forks;
     private final BitSet newConnections = new BitSet();
     private final long[] repeatedMillis;
     private long sentMillis;
@@ -50,8 +48,7 @@ final class StatusExchange {
             DeliveryTracker deliveries,
             BlockChain chain,
             UnitCreator creator,
-            ForkRegistry forks,
-            AlertSender alerts) {
+            ForkHandler forks) {
         this.context = context;
         this.graph = graph;
         this.pendingUnits = pendingUnits;
@@ -59,7 +56,6 @@ final class StatusExchange {
         this.chain = chain;
         this.creator = creator;
         this.forks = forks;
-        this.alerts = alerts;
         repeatedMillis = new long[context.getValidatorCount()];
         sentMillis = context.getNowMillis();
         Arrays.fill(repeatedMillis, sentMillis - MIN_REPEAT_INTERVAL_MILLIS);
@@ -81,8 +77,7 @@ final class StatusExchange {
         if (settledMillis > repeatedMillis[peer]
                 && context.getNowMillis() >= repeatedMillis[peer] + MIN_REPEAT_INTERVAL_MILLIS) {
             repeatedMillis[peer] = context.getNowMillis();
-            forks.sendMissingProofs(peer, status.knownForkers());
-            alerts.repeatAlerts(peer, settledMillis);
+            forks.repeatMessages(peer, status.knownForkers(), settledMillis);
             creator.repeatNewestUnit(peer, status.recipientRound(), settledMillis);
             chain.repeatShares(peer, status.certifiedHeight(), newConnections.get(peer));
             newConnections.clear(peer);
@@ -103,8 +98,7 @@ final class StatusExchange {
     }
 
     private boolean isLossPossible(int peer, PeerStatus status) {
-        return forks.isProofOverdue(status.knownForkers())
-                || alerts.isShareOverdue(peer)
+        return forks.isLossPossible(peer, status.knownForkers())
                 || creator.isUnitOverdue(status.recipientRound())
                 || (chain.getDecidedHeight() > status.certifiedHeight()
                         && context.getNowMillis() >= chain.getCertifiedMillis() + CHECKPOINT_TIMEOUT_MILLIS);

@@ -44,7 +44,7 @@ public final class AlertCertificates {
     private boolean isVerifying;
 
     /** @param verdictListener runs after each verification, whatever its result */
-    public AlertCertificates(CoreContext context, UnitGraph graph, ForkRegistry forks, Runnable verdictListener) {
+    AlertCertificates(CoreContext context, UnitGraph graph, ForkRegistry forks, Runnable verdictListener) {
         this.context = context;
         this.graph = graph;
         this.forks = forks;

@@ -64,7 +64,7 @@ public final class AlertSender {
     private final List<AlertCertificate> newCertificates = new ArrayList<>();
     private long nextAlertMillis = Long.MIN_VALUE;
 
-    public AlertSender(
+    AlertSender(
             CoreContext context,
             UnitGraph graph,
             ForkRegistry forks,

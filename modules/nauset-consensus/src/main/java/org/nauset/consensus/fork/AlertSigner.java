@@ -20,7 +20,7 @@ import org.nauset.protocol.genesis.Genesis;
  * Signs peers' alerts with the checkpoint share. It signs few alerts per sender and forker, which bounds the admissible
  * variants of a unit.
  */
-public final class AlertSigner {
+final class AlertSigner {
     /**
      * Per sender and forker. An honest sender needs at most two, and another after it has lost its disk.
      * More than half of the honest validators sign each certificate, so a lying
@@ -65,7 +65,7 @@ public final class AlertSigner {
     /** By alert. A share is empty until its choice is durable and it has been computed. */
     private final Map<Digest, Bytes> shares = new HashMap<>();
 
-    public AlertSigner(CoreContext context, UnitGraph graph, ForkRegistry forks) {
+    AlertSigner(CoreContext context, UnitGraph graph, ForkRegistry forks) {
         this.context = context;
         this.graph = graph;
         this.forks = forks;

@@ -27,7 +27,7 @@ public final class ForkAnnouncer {
     private final Consumer<List<UnitReference>> variantPusher;
     private long nextMillis = Long.MIN_VALUE;
 
-    public ForkAnnouncer(
+    ForkAnnouncer(
             CoreContext context,
             UnitGraph graph,
             ForkRegistry forks,

@@ -34,7 +34,7 @@ public final class ForkFetchPolicy {
     private long intervalEndMillis = Long.MIN_VALUE;
     private int listCount;
 
-    public ForkFetchPolicy(CoreContext context, ForkRegistry forks, VariantQuota quota) {
+    ForkFetchPolicy(CoreContext context, ForkRegistry forks, VariantQuota quota) {
         this.context = context;
         this.forks = forks;
         this.quota = quota;

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -20,9 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The proven forkers. Knowing one never changes a vote or a block. */
-public final class ForkRegistry {
+final class ForkRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(ForkRegistry.class);
-    private static final String KEY_PREFIX = "fork/";
     /** A status that lacks a proof for this long has probably not just crossed it. */
     private static final long DELIVERY_TIMEOUT_MILLIS = 1000;
 
@@ -34,15 +34,15 @@ public final class ForkRegistry {
     private final List<ForkProof> unsentProofs = new ArrayList<>();
     private long provenMillis = Long.MIN_VALUE;
 
-    public ForkRegistry(CoreContext context) {
+    ForkRegistry(CoreContext context) {
         this.context = context;
         ports = context.ports();
     }
 
     /** The proofs among a store's safety records, by ascending forker. */
-    public static List<ForkProof> readProofs(Map<String, Bytes> safetyRecords) {
+    private static List<ForkProof> readProofs(Map<String, Bytes> safetyRecords) {
         return safetyRecords.entrySet().stream()
-                .filter(entry -> entry.getKey().startsWith(KEY_PREFIX))
+                .filter(entry -> entry.getKey().startsWith(SafetyRecordKeys.FORK_PROOF_PREFIX))
                 .map(entry -> ByteReader.decode(entry.getValue(), ForkProof::read))
                 .sorted(Comparator.comparingInt(ForkProof::getForker))
                 .toList();
@@ -73,7 +73,7 @@ public final class ForkRegistry {
     public void addProof(ForkProof proof) {
         ByteWriter writer = new ByteWriter();
         proof.write(writer);
-        ports.store().putSafetyRecord(KEY_PREFIX + proof.getForker(), writer.toBytes());
+        ports.store().putSafetyRecord(SafetyRecordKeys.FORK_PROOF_PREFIX + proof.getForker(), writer.toBytes());
         muteForker(proof);
         unsentProofs.add(proof);
         provenMillis = context.getNowMillis();

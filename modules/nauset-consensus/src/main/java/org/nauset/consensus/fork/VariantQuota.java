@@ -21,7 +21,7 @@ import org.nauset.protocol.unit.UnitReference;
  * Permits a few units of a muted creator without a certificate, so that a fork normally needs no alert. The quota is open
  * from the muting until it is closed or the process ends. See docs/protocol.md#forks.
  */
-public final class VariantQuota {
+final class VariantQuota {
     /** Per peer and forker. An honest peer pushes at most three units, and most of those are known. */
     static final int UNITS_PER_PEER = 4;
     /** Peers normally have the proof within this many rounds. Colluders could use further ones to relay new units. */
@@ -36,7 +36,7 @@ public final class VariantQuota {
     private final ForkRegistry forks;
     private final Map<Integer, Quota> quotasByForker = new HashMap<>();
 
-    public VariantQuota(CoreContext context, ForkRegistry forks) {
+    VariantQuota(CoreContext context, ForkRegistry forks) {
         this.context = context;
         this.forks = forks;
     }

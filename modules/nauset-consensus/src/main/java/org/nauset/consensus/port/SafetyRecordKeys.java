@@ -11,7 +11,7 @@ import org.nauset.protocol.encoding.Bytes;
 public final class SafetyRecordKeys {
     public static final String SIGNING_KEY = "signing";
 
-    private static final String FORK_PROOF_PREFIX = "fork/";
+    public static final String FORK_PROOF_PREFIX = "fork/";
     private static final Pattern STORED_KEY = Pattern.compile("(?:epoch-(\\d+)/)?(.*)", Pattern.DOTALL);
 
     private record ParsedKey(int epoch, String name) {

@@ -11,7 +11,6 @@ import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Turns {@code --validator} options into member indexes of the running cluster. */
@@ -32,7 +31,7 @@ public final class ValidatorSelection {
         requestedIndexes.forEach(
                 index -> MalformedException.checkRange("validator", index, 0, committee.nextMemberIndex() - 1L));
         return requestedIndexes.isEmpty()
-                ? committee.members().stream().map(Member::memberIndex).toList()
+                ? committee.listMemberIndexes()
                 : requestedIndexes.stream().distinct().toList();
     }
 

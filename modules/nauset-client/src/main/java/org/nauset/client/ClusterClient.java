@@ -14,8 +14,6 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.control.ChangeStatus;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Epoch;
-import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
@@ -63,14 +61,10 @@ public final class ClusterClient implements AutoCloseable {
                         NausetGrpc.getGetForkProofsMethod(), GetForkProofsRequest.getDefaultInstance(), CALL_TIMEOUT));
         try {
             Epoch epoch = context.getEpochChain().getEpoch(reply.getEpoch());
-            List<VerifyingKey> validatorKeys = epoch.committee().members().stream()
-                    .map(member -> Ed25519Keys.decodeVerifyingKey(
-                            member.validatorPublicKey().toByteArray()))
-                    .toList();
             List<ForkProof> proofs = reply.getProofsList().stream()
                     .map(encoded -> ByteReader.decode(ApiMessages.toBytes(encoded), ForkProof::read))
                     .toList();
-            proofs.forEach(proof -> proof.verifyProof(epoch.getSigningContext(), validatorKeys));
+            proofs.forEach(proof -> proof.verifyProof(epoch));
             return proofs;
         } catch (MalformedException exception) {
             throw ClientException.createForInvalidReply(validatorIndex, exception);

@@ -15,7 +15,6 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -42,11 +41,8 @@ public final class DurableGateway implements AutoCloseable {
     private final int maxPayloadBytes;
 
     DurableGateway(SessionContext context) {
-        ProtocolParameters parameters = context.client().getCommittee().parameters();
-        // An envelope also holds the payload's length and a deadline.
-        maxPayloadBytes = Math.min(
-                parameters.maxPayloadBytes(),
-                parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES - Integer.BYTES - Long.BYTES);
+        maxPayloadBytes =
+                Envelope.computeMaxPayloadBytes(context.client().getCommittee().parameters(), /* hasDeadline= */ true);
         worker = new JournalWorker(context);
         worker.start(START_TIMEOUT);
     }

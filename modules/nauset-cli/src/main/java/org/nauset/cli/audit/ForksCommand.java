@@ -87,9 +87,7 @@ public final class ForksCommand {
         Set<Integer> forkers = new TreeSet<>();
         long verifiedCount = LineFiles.verifyLines(
                 proofsFile, MAX_LINE_BYTES, "fork proof", json -> forkers.add(verifyLine(genesisChain, json)));
-        try (StandardOutput output = new StandardOutput()) {
-            output.writeJsonLine(new ResultLine(verifiedCount, List.copyOf(forkers)));
-        }
+        StandardOutput.printLine(new ResultLine(verifiedCount, List.copyOf(forkers)));
     }
 
     /** Returns the forker. */

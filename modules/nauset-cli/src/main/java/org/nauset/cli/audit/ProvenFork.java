@@ -1,8 +1,6 @@
 package org.nauset.cli.audit;
 
-import com.google.common.collect.Lists;
 import org.nauset.protocol.control.Epoch;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Member;
@@ -19,12 +17,7 @@ record ProvenFork(Epoch epoch, ForkProof proof) {
         String reason = "";
         for (Epoch epoch : epochs.getEpochs()) {
             try {
-                proof.verifyProof(
-                        epoch.getSigningContext(),
-                        Lists.transform(
-                                epoch.committee().members(),
-                                member -> Ed25519Keys.decodeVerifyingKey(
-                                        member.validatorPublicKey().toByteArray())));
+                proof.verifyProof(epoch);
                 return new ProvenFork(epoch, proof);
             } catch (MalformedException e) {
                 reason = e.getMessage();

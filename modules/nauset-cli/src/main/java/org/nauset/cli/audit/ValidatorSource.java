@@ -6,7 +6,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.unit.ForkProof;
 
-/** One validator's data, from its directories or its API.  */
+/** One validator's data, from its directories or its API. */
 interface ValidatorSource {
     String getName();
 

@@ -61,9 +61,7 @@ public final class ReceiptCommand {
                                 payloadFile));
             }
         });
-        try (StandardOutput output = new StandardOutput()) {
-            output.writeJsonLine(new ResultLine(verifiedCount));
-        }
+        StandardOutput.printLine(new ResultLine(verifiedCount));
     }
 
     private static Digest readPayloadDigest(Path file) throws IOException {

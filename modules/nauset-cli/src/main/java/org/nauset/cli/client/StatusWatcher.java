@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.cli.StandardOutput;
 import org.nauset.client.ClientContext;
 import org.nauset.protocol.epoch.EpochChain;
-import org.nauset.protocol.genesis.Member;
 
 /** Prints the cluster's status table repeatedly. After the first table, a slow validator delays no other row. */
 final class StatusWatcher {
@@ -40,9 +39,7 @@ final class StatusWatcher {
             EpochChain epochs = context.getEpochChain();
             List<Integer> indexes = validatorIndex != null
                     ? List.of(validatorIndex)
-                    : epochs.getNewest().committee().members().stream()
-                            .map(Member::memberIndex)
-                            .toList();
+                    : epochs.getNewest().committee().listMemberIndexes();
             openQueries.keySet().retainAll(indexes);
             reports.keySet().retainAll(indexes);
             indexes.stream()

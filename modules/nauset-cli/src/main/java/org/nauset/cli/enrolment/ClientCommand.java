@@ -76,10 +76,8 @@ public final class ClientCommand {
         Digest clusterId = genesis.computeSigningContext().clusterId();
         ClientFiles.writeConfig(configFile, genesisFile, memberIndex, keyFile, CallerRole.valueOf(role.name()));
         ClientFiles.writeIdentity(identityFile, clusterId, identity);
-        try (StandardOutput output = new StandardOutput()) {
-            output.writeJsonLine(
-                    new ClientLine(identity.computeId().toBytes(), role, memberIndex, clusterId.toBytes()));
-        }
+        StandardOutput.printLine(
+                new ClientLine(identity.computeId().toBytes(), role, memberIndex, clusterId.toBytes()));
         System.err.printf(
                 "Wrote %s. Next, give the public file %s to %s, who runs: nauset member enrol --config member.toml identity.json%n",
                 configFile, identityFile, memberName);

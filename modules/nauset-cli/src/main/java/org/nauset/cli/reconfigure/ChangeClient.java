@@ -108,7 +108,7 @@ public final class ChangeClient implements AutoCloseable {
      * Sends the approvals in record, and those that any validator holds for it, to every validator.
      *
      * @return record with all of these approvals
-     * @throws CommandException unless f + 1 validators take them, or the record's turn has passed meanwhile
+     * @throws CommandException unless f + 1 validators take them, or the record's counter has become outdated
      */
     public ControlRecord sendApprovals(ClusterView view, ControlRecord record) {
         SortedMap<Integer, Bytes> approvals = new TreeMap<>(view.collectApprovals()

@@ -13,7 +13,6 @@ import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.epoch.EpochChain;
@@ -88,12 +87,9 @@ public record ClusterView(
                 }
                 Member signer = getCommittee().findMember(approval.getKey());
                 if (signer == null
-                        || !Ed25519Keys.decodeVerifyingKey(
-                                        signer.memberPublicKey().toByteArray())
-                                .verify(
-                                        ControlRecord.createSignedMessage(
-                                                getEpoch().getSigningContext(), digest),
-                                        approval.getValue().toByteArray())) {
+                        || !signer.verifyMemberSignature(
+                                ControlRecord.createSignedMessage(getEpoch().getSigningContext(), digest),
+                                approval.getValue())) {
                     return;
                 }
                 collected.put(digest, known.addSignature(approval.getKey(), approval.getValue()));

@@ -93,7 +93,7 @@ final class ProposalReview {
                 .forEach(member -> lines.add("  remove " + formatMember(member) + " and revoke its clients"));
         next.members().forEach(member -> describeMember(lines, member));
         lines.add(describeMargin());
-        lines.add(describeReleasedClients());
+        lines.add(describeOutdatedClients());
         return lines;
     }
 
@@ -162,7 +162,7 @@ final class ProposalReview {
                         next.listRecipients().size());
     }
 
-    private String describeReleasedClients() {
+    private String describeOutdatedClients() {
         Committee first = epochs.getEpoch(0).committee();
         long reachableCount = first.members().stream()
                 .filter(original -> {

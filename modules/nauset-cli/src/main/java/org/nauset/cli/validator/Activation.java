@@ -6,12 +6,12 @@ import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ApprovalFile;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 
 /** The approved start record with which a new cluster activates the newest protocol version. */
 public record Activation(Epoch firstEpoch, StartRecord record) {
@@ -30,14 +30,8 @@ public record Activation(Epoch firstEpoch, StartRecord record) {
 
     /** Returns a copy with the approval; or this, if the approval is for another genesis or is invalid. */
     public Activation addApproval(int memberIndex, Bytes approval) {
-        byte[] memberKey = firstEpoch
-                .committee()
-                .members()
-                .get(memberIndex)
-                .memberPublicKey()
-                .toByteArray();
-        return Ed25519Keys.decodeVerifyingKey(memberKey)
-                        .verify(record.createSignedMessage(firstEpoch.getSigningContext()), approval.toByteArray())
+        Member member = firstEpoch.committee().members().get(memberIndex);
+        return member.verifyMemberSignature(record.createSignedMessage(firstEpoch.getSigningContext()), approval)
                 ? new Activation(
                         firstEpoch, record.withSignatures(record.signatures().addSignature(memberIndex, approval)))
                 : this;

@@ -205,9 +205,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void checkPayload(Bytes payload, @Nullable Instant deadline) {
-        ProtocolParameters parameters = ports.getCommittee().parameters();
-        int framingBytes = Envelope.OVERHEAD_BYTES + Integer.BYTES + (deadline == null ? 0 : Long.BYTES);
-        int maxPayloadBytes = Math.min(parameters.maxPayloadBytes(), parameters.maxEnvelopeBytes() - framingBytes);
+        int maxPayloadBytes =
+                Envelope.computeMaxPayloadBytes(ports.getCommittee().parameters(), deadline != null);
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

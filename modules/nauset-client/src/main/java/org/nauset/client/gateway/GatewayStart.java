@@ -15,7 +15,7 @@ import org.nauset.protocol.encoding.Bytes;
 
 /**
  * Where a gateway resumes. Every assigned sequence number without an acknowledged receipt belongs in one of the two
- * collections; a number left out remains a gap, which eventually blocks the gateway.
+ * collections; a number left out remains a gap, which blocks the gateway once the sequence window is full.
  *
  * @param nextOrdinal the ordinal after the last receipt that the application has durably acknowledged
  * @param nextSequence above every sequence number ever assigned

@@ -157,7 +157,7 @@ public final class ChangeDriver {
     }
 
     /**
-     * Verifies and keeps the approvals of a start or cancel record. It ignores a record whose turn has passed, because
+     * Verifies and keeps the approvals of a start or cancel record. It ignores a record with an outdated counter, because
      * other validators may order it before it arrives here. Thread-safe.
      *
      * @throws MalformedException with the reason, if the record is invalid or cannot apply yet

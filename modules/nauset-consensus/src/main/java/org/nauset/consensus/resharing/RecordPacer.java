@@ -10,7 +10,7 @@ final class RecordPacer {
     /** Longer than ordering takes. A repetition is needed only if the unit was never ordered. */
     private static final long REPEAT_INTERVAL_MILLIS = 3000;
 
-    /** Many validators complete the same record at once, and it has up to 40 kB, so they take turns in groups. */
+    /** Many validators complete the same record at once, and it has up to 40 kB, so each group of them has its own delay. */
     private static final int GROUP_COUNT = 8;
 
     private static final long GROUP_DELAY_MILLIS = 250;

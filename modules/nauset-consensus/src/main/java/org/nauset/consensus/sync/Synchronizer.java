@@ -78,7 +78,7 @@ public final class Synchronizer {
 
     /** Many validators may join at once, and their code is not compiled yet, so backfill starts slowly in a new epoch. */
     private static final long BOUNDARY_MILLIS = 30_000;
-    /** A throttled backfill starts one download in this time.  */
+    /** A throttled backfill starts one download in this time. */
     private static final long THROTTLED_INTERVAL_MILLIS = 1000;
 
     private static final long POLL_INTERVAL_MILLIS = 50;

@@ -102,7 +102,7 @@ public final class ShareCombiner {
             invalidShares = selectInvalidShares(message, shares);
         }
         if (invalidShares.isEmpty()) {
-            throw new IllegalStateException("valid shares do not combine: the genesis share keys and group key differ");
+            throw new IllegalStateException("valid shares do not combine: the share keys and group key differ");
         }
         return invalidShares;
     }

@@ -91,6 +91,12 @@ public final class Envelope {
         }
     }
 
+    /** The largest payload that parameters permit and that fits an envelope by itself. */
+    public static int computeMaxPayloadBytes(ProtocolParameters parameters, boolean hasDeadline) {
+        int framingBytes = OVERHEAD_BYTES + Integer.BYTES + (hasDeadline ? Long.BYTES : 0);
+        return Math.min(parameters.maxPayloadBytes(), parameters.maxEnvelopeBytes() - framingBytes);
+    }
+
     /** @throws MalformedException if encoded is not exactly one envelope */
     public static Envelope decode(Bytes encoded) {
         return ByteReader.decode(encoded, reader -> new Envelope(encoded, reader));

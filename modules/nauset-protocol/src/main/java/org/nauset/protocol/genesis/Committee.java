@@ -68,7 +68,7 @@ public record Committee(
 
     /** Returns -1 if memberIndex is not in this committee. */
     public int findCommitteeIndex(int memberIndex) {
-        return Math.max(-1, Collections.binarySearch(Lists.transform(members, Member::memberIndex), memberIndex));
+        return Math.max(-1, Collections.binarySearch(listMemberIndexes(), memberIndex));
     }
 
     public @Nullable Member findMember(int memberIndex) {
@@ -80,6 +80,11 @@ public record Committee(
     public @Nullable Member findRecipient(int memberIndex) {
         Member member = findMember(memberIndex);
         return member == null || member.isAbsent() ? null : member;
+    }
+
+    /** In ascending order. */
+    public List<Integer> listMemberIndexes() {
+        return Lists.transform(members, Member::memberIndex);
     }
 
     /** The members that receive shares. */

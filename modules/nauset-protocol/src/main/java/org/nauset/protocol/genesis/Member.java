@@ -64,4 +64,9 @@ public record Member(
     public List<Bytes> listPublicKeys() {
         return List.of(validatorPublicKey, memberPublicKey);
     }
+
+    /** Decodes the member key at each call. */
+    public boolean verifyMemberSignature(byte[] message, Bytes signature) {
+        return Ed25519Keys.decodeVerifyingKey(memberPublicKey.toByteArray()).verify(message, signature.toByteArray());
+    }
 }

@@ -1,6 +1,9 @@
 package org.nauset.protocol.unit;
 
+import com.google.common.collect.Lists;
 import java.util.List;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -22,8 +25,18 @@ public record ForkProof(SignedHeader first, SignedHeader second) {
         return first.getHeader().creator();
     }
 
+    /** Like {@link #verifyProof(SigningContext, List)}, with the context and the keys of epoch. */
+    public void verifyProof(Epoch epoch) {
+        verifyProof(
+                epoch.getSigningContext(),
+                Lists.transform(
+                        epoch.committee().members(),
+                        member -> Ed25519Keys.decodeVerifyingKey(
+                                member.validatorPublicKey().toByteArray())));
+    }
+
     /**
-     * @param validatorKeys the validator keys of the genesis, by index
+     * @param validatorKeys by committee index
      * @throws MalformedException with the reason, if this proves nothing
      */
     public void verifyProof(SigningContext context, List<VerifyingKey> validatorKeys) {

@@ -11,8 +11,4 @@ public record HistoryStatus(IntegrityStatus data, @Nullable ArchiveStatus archiv
      */
     public record ArchiveStatus(
             @Nullable String problem, long lagBlockCount, long freeBytes, IntegrityStatus integrity) {}
-
-    public @Nullable String findArchiveProblem() {
-        return archive == null ? null : archive.problem();
-    }
 }

@@ -1,6 +1,5 @@
 package org.nauset.validator.api;
 
-import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +8,6 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.HeightRange;
@@ -158,7 +156,7 @@ public record ServiceStatus(
                 .addAllMutedValidators(listMutedMembers())
                 .setEpoch(getCommittee().epoch())
                 .setProtocolVersion(getCommittee().protocolVersion())
-                .addAllMembers(Lists.transform(getCommittee().members(), Member::memberIndex))
+                .addAllMembers(getCommittee().listMemberIndexes())
                 .setRole(ValidatorStatus.Role.valueOf(epoch.role().name()))
                 .setRetainedUnitCount(core.retainedUnitCount())
                 .setPendingBytes(core.pendingBytes())

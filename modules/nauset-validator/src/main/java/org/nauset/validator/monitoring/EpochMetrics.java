@@ -1,6 +1,5 @@
 package org.nauset.validator.monitoring;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Locale;
@@ -9,7 +8,6 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.genesis.Member;
 import org.nauset.validator.api.ServiceStatus;
 
 /** The epoch and its reconfiguration. It also keeps the series with a peer or member label to the current members. */
@@ -61,8 +59,7 @@ public final class EpochMetrics {
     }
 
     private void updateMembers() {
-        Set<Integer> members =
-                Set.copyOf(Lists.transform(status.get().getCommittee().members(), Member::memberIndex));
+        Set<Integer> members = Set.copyOf(status.get().getCommittee().listMemberIndexes());
         for (int removedIndex : Sets.difference(registeredMembers, members)) {
             metrics.removeSeries("peer", Integer.toString(removedIndex));
             metrics.removeSeries("member", Integer.toString(removedIndex));

@@ -10,8 +10,8 @@ import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.tls.ValidatorTrustManager;
 
 /**
- * The addresses and keys of one peer, which its two links share. While a change replaces its key, the holder of the old
- * one may be a thief, so a live connection under the new key excludes every connection under the old one. Thread-safe.
+ * The addresses and keys of one peer, which its two links share. While a change replaces its key, the old
+ * one may be compromised, so a live connection under the new key excludes every connection under the old one. Thread-safe.
  */
 final class PeerEndpoint {
     /** The rank of a certificate that none of the peer's keys endorses. The newest key has rank 0. */

@@ -20,7 +20,7 @@ import org.nauset.validator.config.ValidatorConfig;
 
 /**
  * The certificate that peers and clients see. It is the configured one until the validator has a replacement key. Its TLS
- * key is then generated in memory, because a thief of the old validator key may have the configured one too. Thread-safe.
+ * key is then generated in memory, because the configured one may be compromised together with the old validator key. Thread-safe.
  */
 final class OwnCertificate {
     private final ValidatorConfig config;
@@ -43,8 +43,8 @@ final class OwnCertificate {
 
     /** Returns whether the certificate has changed. Blocks on the disk. */
     synchronized boolean updateCertificate(EpochChain chain, ChangeState change) {
-        // The configured key comes first, for released clients. The others are newest first, because their number is
-        // limited.
+        // The configured key comes first, for clients of release 0.1.0.
+        // The others are newest first, because their number is limited.
         Stream<Bytes> listedKeys = Stream.concat(
                         Stream.ofNullable(change.start())
                                 .map(start -> start.proposal().committee()),

@@ -186,12 +186,11 @@ final class JoinCommand implements Runnable {
     /** Returns null for a new member. */
     private static @Nullable Member findCurrentMember(EpochChain epochs, int index) {
         Committee committee = epochs.getNewest().committee();
-        Member current = committee.findMember(index);
-        if (current == null && index < committee.nextMemberIndex()) {
+        if (committee.isRemoved(index)) {
             throw new CommandException("index=%s; expected a current member's, or at least next_member_index=%s"
                     .formatted(index, committee.nextMemberIndex()));
         }
-        return current;
+        return committee.findMember(index);
     }
 
     private MemberProfile createProfile(int index, @Nullable Member current) {

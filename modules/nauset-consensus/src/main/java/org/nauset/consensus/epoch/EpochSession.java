@@ -187,8 +187,7 @@ final class EpochSession implements TaskRunner {
     }
 
     private boolean isRemovedFrom(Committee committee) {
-        return context.ownMemberIndex() < committee.nextMemberIndex()
-                && committee.findMember(context.ownMemberIndex()) == null;
+        return committee.isRemoved(context.ownMemberIndex());
     }
 
     private boolean isUnconfirmed() {

@@ -72,7 +72,7 @@ final class TimedFaults {
         List<SimulatedValidator> frozen = faulty.subList(crashedCount, stoppedCount);
         EventScheduler scheduler = cluster.getContext().scheduler();
         scheduler.scheduleAt(getStartMicros(), () -> {
-            faulty.subList(0, crashedCount).forEach(SimulatedValidator::retireValidator);
+            faulty.subList(0, crashedCount).forEach(SimulatedValidator::stopValidatorPermanently);
             frozen.forEach(validator -> validator.changePauseCount(1));
         });
         if (frozenSeconds != null) {

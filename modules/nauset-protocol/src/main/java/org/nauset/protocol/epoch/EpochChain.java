@@ -55,15 +55,6 @@ public final class EpochChain {
         return epochs;
     }
 
-    /** The epoch that orders the block at height, unless an unknown later one does. */
-    public Epoch findEpochAtHeight(long height) {
-        int number = epochs.size() - 1;
-        while (number > 0 && epochs.get(number).startHeight() >= height) {
-            number--;
-        }
-        return epochs.get(number);
-    }
-
     /** The member as the newest epoch up to maxEpochNumber that has it lists it; null if there is none. */
     public @Nullable Member findMember(int memberIndex, int maxEpochNumber) {
         Member member = null;

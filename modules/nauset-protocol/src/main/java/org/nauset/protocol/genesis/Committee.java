@@ -82,6 +82,11 @@ public record Committee(
         return member == null || member.isAbsent() ? null : member;
     }
 
+    /** True if memberIndex has been used or skipped, and is not in this committee. */
+    public boolean isRemoved(int memberIndex) {
+        return memberIndex < nextMemberIndex && findMember(memberIndex) == null;
+    }
+
     /** In ascending order. */
     public List<Integer> listMemberIndexes() {
         return Lists.transform(members, Member::memberIndex);

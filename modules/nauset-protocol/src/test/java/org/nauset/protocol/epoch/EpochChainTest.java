@@ -33,8 +33,8 @@ class EpochChainTest {
         Path file = directory.resolve("epochs.json");
         EpochProofFile.write(file, first.append(proof, DECODER));
         EpochChain chain = EpochProofFile.read(file, CLUSTER.genesis());
-        assertThat(chain.findEpochAtHeight(40)).isEqualTo(EPOCH);
-        assertThat(chain.findEpochAtHeight(41))
+        assertThat(chain.getEpoch(0)).isEqualTo(EPOCH);
+        assertThat(chain.getEpoch(1))
                 .isEqualTo(new Epoch(EPOCH.clusterId(), builder.build().committee(), EPOCH.keys(), 40, 5000));
         assertThatThrownBy(() -> chain.append(proof, DECODER)).hasMessage("epoch=1; expected 2 to 2");
         Genesis other = DealtCluster.dealLocalCluster(4, 0, new Random(2)).genesis();

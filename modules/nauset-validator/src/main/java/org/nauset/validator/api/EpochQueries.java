@@ -8,7 +8,6 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochChain;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ForkProofs;
@@ -39,8 +38,7 @@ final class EpochQueries {
         for (int epoch = knownEpoch;
                 epoch >= 0 && epoch < chain.getNewest().getNumber() && sizeBytes < ApiMessages.TARGET_MESSAGE_BYTES;
                 epoch++) {
-            Committee committee = chain.getEpoch(epoch).committee();
-            if (memberIndex < committee.nextMemberIndex() && committee.findMember(memberIndex) == null) {
+            if (chain.getEpoch(epoch).committee().isRemoved(memberIndex)) {
                 break;
             }
             ByteString proof = encodedProofs.getUnchecked(epoch + 1);

@@ -65,7 +65,7 @@ public final class ChangeChecker {
     }
 
     public boolean isRemoved(int memberIndex) {
-        return memberIndex < getCommittee().nextMemberIndex() && getCommittee().findMember(memberIndex) == null;
+        return getCommittee().isRemoved(memberIndex);
     }
 
     public boolean hasJustLeft(int memberIndex) {

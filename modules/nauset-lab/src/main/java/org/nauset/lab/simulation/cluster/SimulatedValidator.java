@@ -48,7 +48,7 @@ public final class SimulatedValidator {
     private int outageCount;
     private int pauseCount;
 
-    private boolean isRetired;
+    private boolean isStoppedPermanently;
     private boolean hasStaleDisk;
     private boolean isUnconfirmed;
     private boolean hasLostSecrets;
@@ -97,7 +97,7 @@ public final class SimulatedValidator {
 
     /** True if the validator must be active and up to date once the faults have ended. */
     public boolean isExpectedToProgress() {
-        return isHonest() && !isRetired && !hasLostSecrets;
+        return isHonest() && !isStoppedPermanently && !hasLostSecrets;
     }
 
     /** True from a wipe or a rollback until the validator signs a unit again. */
@@ -136,9 +136,9 @@ public final class SimulatedValidator {
         startProcess();
     }
 
-    public void retireValidator() {
-        context.recordEvent("retirements", index);
-        isRetired = true;
+    public void stopValidatorPermanently() {
+        context.recordEvent("permanent_stops", index);
+        isStoppedPermanently = true;
         beginOutage();
     }
 

@@ -26,5 +26,5 @@ enum FaultKind {
     LINK_STALL,
     CONNECTION_RESET,
     MESSAGE_LOSS,
-    RETIREMENT
+    PERMANENT_STOP
 }

@@ -39,10 +39,10 @@ public final class FaultSchedule {
         if (context.random().nextBoolean()) {
             context.coverage().incrementCount("runs_ending_with_exact_quorum");
             context.scheduler().scheduleAt(durationMicros, () -> {
-                schedule.machineFaults.retireValidators(Integer.MAX_VALUE);
+                schedule.machineFaults.stopValidatorsPermanently(Integer.MAX_VALUE);
                 if (context.random().nextBoolean()) {
                     cluster.listValidators(validator -> !validator.isHonest())
-                            .forEach(SimulatedValidator::retireValidator);
+                            .forEach(SimulatedValidator::stopValidatorPermanently);
                 }
             });
         }
@@ -83,7 +83,7 @@ public final class FaultSchedule {
             case LINK_STALL -> networkFaults.injectLinkStalls();
             case CONNECTION_RESET -> networkFaults.injectConnectionResets();
             case MESSAGE_LOSS -> networkFaults.injectMessageLoss();
-            case RETIREMENT -> machineFaults.retireValidators(1);
+            case PERMANENT_STOP -> machineFaults.stopValidatorsPermanently(1);
         }
     }
 }

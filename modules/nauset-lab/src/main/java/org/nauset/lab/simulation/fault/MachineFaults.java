@@ -106,13 +106,13 @@ final class MachineFaults {
     }
 
     /** Stops up to count validators for the rest of the run, within the fault budget. */
-    void retireValidators(int count) {
+    void stopValidatorsPermanently(int count) {
         List<SimulatedValidator> candidates = period.listMembers(validator -> !validator.isFaulty());
         int remainingCount = count;
         for (SimulatedValidator validator : random.drawSample(candidates, candidates.size())) {
             if (remainingCount > 0 && period.canBecomeFaulty(validator)) {
                 remainingCount--;
-                validator.retireValidator();
+                validator.stopValidatorPermanently();
             }
         }
     }

@@ -39,3 +39,11 @@ ever. Both are fixed. The first restart test assumed that an unsynced proof surv
 replacement syncs the proofs first. Another reviewer confirmed the cause, and that the replacement fails under four planted defects.
 If `sendAlertsIfDue` omitted its deadline, the alert would leave at the next step, within 50 ms;
 `stepReturnsTheDeadlineOfAPostponedAlert` detects that.
+
+## Defects found by review
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| Replay broadcast a parent list before the transport had a peer set, so a validator could not restart after a fork | The promise check's `forks` with seed 58211: ordering stopped, with 16,431 instructions open. The simulated network accepts such a broadcast, and reading the code had missed it. With the fix, that seed passes. | The transport drops it |
+| The grouped search for invalid shares stopped the validator if one group's valid shares summed to zero and another group's errors cancelled | `ShareCombinerTest`. The last dealer of a resharing can choose such shares. | All shares are checked if no suspect is invalid |
+| A validator that had sent two alerts and lost its disk opened a new quota, which can need two more; peers sign three | `VariantQuotaTest` shows the new quota. The resulting stall was not reproduced. | No quota opens during a recovery. Signing four alerts would have raised the memory bound. |

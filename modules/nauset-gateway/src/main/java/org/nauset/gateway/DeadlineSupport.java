@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps deadlines out of the journal of a cluster that cannot order them, where such a row would stay pending and in time block
- * every new key. An idle gateway learns of no epoch, so a refusal needs a recent answer. Thread-safe.
+ * every new key. An idle gateway learns of no epoch, so each decision needs a recent answer. Thread-safe.
  */
 final class DeadlineSupport {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeadlineSupport.class);
@@ -38,7 +38,7 @@ final class DeadlineSupport {
     void checkProtocolVersion() {
         boolean hasRecentAnswer = answerExpiryNanos - System.nanoTime() > 0;
         int version = context.getEpochChain().getNewest().committee().protocolVersion();
-        if (version >= Committee.EXPIRY_PROTOCOL_VERSION || isClusterNew) {
+        if (version >= Committee.EXPIRY_PROTOCOL_VERSION || (isClusterNew && hasRecentAnswer)) {
             return;
         }
         if (hasRecentAnswer) {

@@ -46,7 +46,7 @@ downloaded, and the interval had no limit. Both are fixed; a scripted test shows
 ## The unit limits
 
 The lab's flooder repeats merged envelopes, so by the verification time about 125 fill its unit, not 512. That is why the envelope limit
-seemed not to matter [earlier](flooding.md). An attacker would use small envelopes. The default is now 12,288 / n, at which a quorum's units
+seemed not to matter [earlier](flooding.md). An attacker would use small envelopes. The default was therefore lowered to 12,288 / n (`275a637`), at which a quorum's units
 hold about one envelope of each of 9,000 gateways. The byte limit rose to 10 MiB / n: batched envelopes at 250,000/s filled the median unit to 80%,
 and the two busiest members were refused. [The overload](overload-onset.md) was measured with both.
 
@@ -57,20 +57,24 @@ and the two busiest members were refused. [The overload](overload-onset.md) was 
 | Lies with rounds of 700 ms, worst window | 5,730 | 5,930 | 7,050 |
 
 The cost: envelopes that do not merge fill a unit sooner. The queue model, whose gateways neither chain nor spread, refuses the standard load
-in rounds of 140 ms with the new limit. With chains it refuses nothing in rounds of 215 ms.
+in rounds of 140 ms with the lower limit. With chains it refuses nothing in rounds of 215 ms.
+
+Eight overload tests failed for that reason, and were at first pinned to the old limits. An independent check called that weaker, and no host
+run had shown a gain, so the default is 32,768 / n again and the tests use the defaults. Two fairness tests then missed by 2 and 3 envelopes,
+because runs of 16 KiB no longer divided the larger unit; runs now have 20 KiB. The host runs of `22e0286` and `043a182` precede both changes.
 
 ## Rejected without building
 
 | Option | Reason |
 |---|---|
-| Do not link a creator that is far above the (f + 1)-th busiest | One colluder with small units links the others. With f flooders that reference is the busiest honest creator, and a lone busy validator needs a floor, so the rule would be no tighter than the new default. |
+| Do not link a creator that is far above the (f + 1)-th busiest | One colluder with small units links the others. With f flooders that reference is the busiest honest creator, and a lone busy validator needs a floor, so the rule would be no tighter than a limit of 12,288 / n. |
 | Do not check such a creator's units in advance | They are ordered anyway, and every validator would then check all of them. |
 
 ## Still open
 
 - The window target of 2 s is missed by 0.1 to 0.2 s.
-- A flood of small envelopes has not run on hosts. With the new limit, the simulation gave a p99 of 3.1 s at 1.2 cores, and 1.6 s at 1.8.
-  Clusters that keep the old limit admit 2.7 times as many signatures.
+- A flood of small envelopes has not run on hosts. With 12,288 / n, the simulation gave a p99 of 3.1 s at 1.2 cores, and 1.6 s at 1.8.
+  The default admits 2.7 times as many signatures, so such a flood probably breaks promise 4 on four-core hosts.
 - A flooder that asks for units which it has not linked still draws the whole fetch budget of 32 MB/s. The lab's flooder does not.
 - The consensus thread uses 0.4 cores instead of 0.22, also for some seconds after the flood. The pending units with invented parents are the
   probable cause.

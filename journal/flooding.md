@@ -5,7 +5,7 @@ and invented attestations without pause. All runs: four-core hosts, `atlantic`, 
 p99 of 1.5 s.
 
 **Decision.** All requesting peers share one serving budget, verifiers that attest nothing are replaced, rounds wait for
-signature checks, and a full round is 10 MiB and 12,288 signatures. [Flood pacing](flood-pacing.md) continues this entry.
+signature checks, and a full round is 10 MiB and 32,768 signatures. [Flood pacing](flood-pacing.md) continues this entry.
 
 ## First attempts, 64 validators
 

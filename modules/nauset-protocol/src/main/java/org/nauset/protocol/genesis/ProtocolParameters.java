@@ -67,19 +67,19 @@ public record ProtocolParameters(
         }
     }
 
-    /** The unit limits bound one round of a flooding cluster to 10 MiB and 12,288 signatures (journal/flooding.md). */
+    /** The unit limits bound one round of a flooding cluster to 10 MiB and 32,768 signatures (journal/flooding.md). */
     public static ProtocolParameters createDefaults(int validatorCount) {
-        return createForRoundLimits(validatorCount, 10 << 20, 12_288);
+        return createForRoundBytes(validatorCount, 10 << 20);
     }
 
-    private static ProtocolParameters createForRoundLimits(int validatorCount, int roundBytes, int roundEnvelopeCount) {
+    private static ProtocolParameters createForRoundBytes(int validatorCount, int roundBytes) {
         Genesis.checkValidatorCount(validatorCount);
         int maxEnvelopeBytes = 64 << 10;
         return new ProtocolParameters(
                 32 << 10,
                 maxEnvelopeBytes,
                 Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, roundBytes / validatorCount)),
-                roundEnvelopeCount / validatorCount,
+                32_768 / validatorCount,
                 131_072 / validatorCount,
                 "110",
                 Genesis.computeFaultBound(validatorCount) + 1,
@@ -96,7 +96,7 @@ public record ProtocolParameters(
             return this;
         }
         List<ProtocolParameters> oldDefaults =
-                List.of(createDefaults(oldCount), createForRoundLimits(oldCount, 8 << 20, 32_768));
+                List.of(createDefaults(oldCount), createForRoundBytes(oldCount, 8 << 20));
         ProtocolParameters newDefaults = createDefaults(newCount);
         ToIntFunction<ToIntFunction<ProtocolParameters>> adapter = getter -> getter.applyAsInt(
                 oldDefaults.stream().mapToInt(getter).anyMatch(value -> value == getter.applyAsInt(this))

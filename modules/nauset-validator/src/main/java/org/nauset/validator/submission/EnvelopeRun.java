@@ -2,8 +2,8 @@ package org.nauset.validator.submission;
 
 /** One gateway's envelopes that leave the queue together, so that a unit merges them under one signature. */
 final class EnvelopeRun {
-    /** About 36 envelopes of 300 bytes. A longer run would save at most 3% of their signatures. */
-    static final int MAX_COST = 16 << 10;
+    /** An eighth of a default unit at 64 validators, or about 45 envelopes of 300 bytes. */
+    static final int MAX_COST = 20 << 10;
 
     /** That of the first envelope. The member pays for the others with its later runs. */
     final double virtualFinishTime;

@@ -14,6 +14,7 @@ import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
@@ -23,6 +24,9 @@ import org.nauset.protocol.genesis.Genesis;
  */
 final class ClusterModel {
     static final int VALIDATOR_COUNT = 16;
+
+    private static final Genesis GENESIS =
+            DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, new Random(1)).genesis();
 
     private static final int GATEWAYS_PER_MEMBER = 9000 / VALIDATOR_COUNT;
 
@@ -45,15 +49,15 @@ final class ClusterModel {
     private final int capacityPerSecond;
     private long[] refusedCounts = new long[VALIDATOR_COUNT];
 
-    /** Envelopes never merge, and the units have the limits of release 0.1.0. */
+    /** Envelopes never merge. */
     ClusterModel(int capacityPerSecond, int finalityRoundCount) {
-        this(TestEnvelopes.createReleasedGenesis(), /* hasChains= */ false, capacityPerSecond, finalityRoundCount);
+        this(/* hasChains= */ false, capacityPerSecond, finalityRoundCount);
     }
 
     /** @param hasChains whether a flow consists of gateways with Zipf rates, whose envelopes continue one another */
-    ClusterModel(Genesis genesis, boolean hasChains, int capacityPerSecond, int finalityRoundCount) {
+    ClusterModel(boolean hasChains, int capacityPerSecond, int finalityRoundCount) {
         queues = IntStream.range(0, VALIDATOR_COUNT)
-                .mapToObj(index -> new SubmissionQueue(genesis, index, clock, () -> {}, latencies::recordValue))
+                .mapToObj(index -> new SubmissionQueue(GENESIS, index, clock, () -> {}, latencies::recordValue))
                 .toList();
         this.hasChains = hasChains;
         this.finalityRoundCount = finalityRoundCount;

@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nauset.protocol.genesis.DealtCluster;
-import org.nauset.protocol.genesis.Genesis;
 import org.nauset.validator.submission.ClusterModel.Flow;
 import org.nauset.validator.submission.ClusterModel.Result;
 
@@ -43,13 +40,10 @@ final class OverloadControlTest {
                 .containsOnly(0L);
     }
 
-    /** The default max_unit_envelopes relies on merging. */
     @ParameterizedTest
     @ValueSource(ints = {50, 140, 215})
-    void refusesNothingWithTheDefaultLimitsAfterAStallOrFailover(int roundMillis) {
-        Genesis genesis = DealtCluster.dealLocalCluster(ClusterModel.VALIDATOR_COUNT, 1, new Random(1))
-                .genesis();
-        ClusterModel model = new ClusterModel(genesis, /* hasChains= */ true, 128_000, 6);
+    void refusesNoChainedEnvelopeAfterAStallOrFailover(int roundMillis) {
+        ClusterModel model = new ClusterModel(/* hasChains= */ true, 128_000, 6);
 
         assertThat(model.runLoad(createZipfFlows(40_000, 11), roundMillis, 1_000, 10)
                         .refusedCounts())

@@ -25,12 +25,14 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
 
 final class SubmissionQueueTest {
-    private static final Genesis GENESIS = TestEnvelopes.createReleasedGenesis();
+    private static final Genesis GENESIS =
+            DealtCluster.dealLocalCluster(16, 1, new Random(1)).genesis();
     private static final int OWN_INDEX = 15;
     private static final int UNIT_ENVELOPES = GENESIS.parameters().maxUnitEnvelopes();
 

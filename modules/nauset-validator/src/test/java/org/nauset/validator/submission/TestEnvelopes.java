@@ -2,8 +2,6 @@ package org.nauset.validator.submission;
 
 import java.nio.ByteBuffer;
 import java.util.Collections;
-import java.util.List;
-import java.util.Random;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -11,9 +9,6 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.DealtCluster;
-import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** Creates envelopes whose signatures are distinct but not valid; the queue leaves verification to its caller. */
 final class TestEnvelopes implements SigningKey {
@@ -21,15 +16,6 @@ final class TestEnvelopes implements SigningKey {
     private static final Bytes PAYLOAD = Bytes.wrap(new byte[300]);
 
     private long signatureCount;
-
-    /** 16 validators with the default parameters of release 0.1.0. */
-    static Genesis createReleasedGenesis() {
-        List<String> addresses = Collections.nCopies(16, "127.0.0.1:0");
-        ProtocolParameters parameters = new ProtocolParameters(
-                32 << 10, 64 << 10, 512 << 10, 2048, 8192, "110", 6, 100, 65_536, 50, 16_384, 256);
-        return DealtCluster.dealCluster(0, parameters, addresses, addresses, List.of(0), new Random(1))
-                .genesis();
-    }
 
     Envelope createContinuation(Envelope previous) {
         return previous.signContinuation(CONTEXT, this, previous.getPayloads());

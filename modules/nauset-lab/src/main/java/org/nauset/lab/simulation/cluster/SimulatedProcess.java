@@ -236,7 +236,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
             if (treatment != null && treatment.dropsEnvelope(envelope)) {
                 continue;
             }
-            if (validator.isHonest() && !isValidInEpoch(envelope)) {
+            if (!isFromKnownMember(envelope) || (validator.isHonest() && !isValidInEpoch(envelope))) {
                 continue;
             }
             if (envelope.hasDeadlines()
@@ -272,8 +272,17 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         } catch (MalformedException refusal) {
             return false;
         }
+        return true;
+    }
+
+    /** A real API authenticates a member by the own epoch's committee, also on a lying validator. */
+    private boolean isFromKnownMember(Envelope envelope) {
         return !envelope.getKind().isRegistration()
-                || committee.findMember(envelope.decodeIdentity().memberIndex()) != null;
+                || getEpochStatus()
+                                .epoch()
+                                .committee()
+                                .findMember(envelope.decodeIdentity().memberIndex())
+                        != null;
     }
 
     private CoreDecorator handleEpochStart(ClusterContext epochContext, int committeeIndex) {

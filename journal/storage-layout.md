@@ -52,3 +52,18 @@ Retention first removed segments from the in-memory catalog at once and logged t
 omitted those segments; a power loss then restored them, and lookups of their entries failed (1 of 100 seeds). Retention now takes
 effect only when its record is durable. The three crash tests then passed 1,500 seeds each
 (`-Dtest=StoreCrashTest -Dnauset.storeCrashSeedCount=1500` in `nauset-lab`).
+
+## A short write that looked like damage
+
+Seed 1038042 failed `progress_active` on `043a182`. A full disk ended a write at offset 4,829, within the record from 4,756 to 4,988.
+The retry succeeded, and a power loss then kept the sector's earlier version with a later file size. The record was neither cut off
+nor zero in a whole part of a sector, so the start dropped the signing record. Another of the four validators had stopped, so no
+quorum remained. The first guess, that a flipped old byte lay in the replay window, was wrong.
+
+| Option | Verdict |
+|---|---|
+| Take trailing zeros in a sector for a torn write | Rejected: damage to an acknowledged record with such zeros would be removed silently |
+| End simulated short writes at sector boundaries | Rejected: file systems usually do, but `write` does not promise it |
+| Truncate and sync before the retry | Chosen: it costs an fsync only after a short write that ends within a sector |
+
+The new case in `StoreCrashTest` fails 2 of 100 seeds without the truncation, and none with it.

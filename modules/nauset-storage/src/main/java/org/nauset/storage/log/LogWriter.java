@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.disk.DiskFullException;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.SplitRecord;
@@ -218,9 +219,29 @@ public final class LogWriter {
             content = Bytes.wrap(mergeBuffer.array()).slice(0, mergeBuffer.position());
         }
         long location = batch.getFirst().location();
-        getOpenSegment(location).write(Locations.getOffset(location), content);
+        try {
+            getOpenSegment(location).write(Locations.getOffset(location), content);
+        } catch (DiskFullException exception) {
+            truncateShortWrite(location);
+            throw exception;
+        }
         batch.forEach(record -> unwrittenRecords.remove(record.location()));
         written = new Progress(batch.getLast().getEndLocation(), written.totalBytes() + content.getLength());
+    }
+
+    /**
+     * Durably removes a failed write at location that ended within a sector. After the retry, a power loss could otherwise
+     * keep that version of the sector with a later file size, which recovery cannot distinguish from damage.
+     */
+    private void truncateShortWrite(long location) throws IOException {
+        long sizeBytes = getOpenSegment(location).getSize();
+        if (sizeBytes > Locations.getOffset(location) && sizeBytes % DiskFile.SECTOR_BYTES != 0) {
+            // Linux reports a writeback error once per file descriptor, and the sync executor must receive it too.
+            try (DiskFile file = SegmentFormat.openForWriting(files, Locations.getSegment(location))) {
+                file.truncate(Locations.getOffset(location));
+                file.sync();
+            }
+        }
     }
 
     private void scheduleSync() {

@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.disk;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.LogStore;
+import org.nauset.storage.ManualExecutors;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestLedger;
@@ -183,6 +185,30 @@ class StoreCrashTest {
 
         fixture.assertStored(1, acknowledgedHeight.get());
         assertThat(fixture.getStore().isNearlyFull()).isFalse();
+    }
+
+    @ParameterizedTest
+    @MethodSource("createSeeds")
+    void keepsTheSigningRecordWhenAPowerLossInterruptsTheRetryOfAShortWrite(long seed) {
+        Random random = new Random(seed);
+        TestStore fixture = new TestStore(disk, SETTINGS);
+        fixture.runRounds(1, 1);
+        disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(1, 1000));
+        fixture.getStore()
+                .putSafetyRecord("unsynced", Bytes.wrap("x".repeat(1000).getBytes(US_ASCII)));
+        fixture.syncStore();
+
+        // The retry writes the whole record, and no sync task runs after it.
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        long usedBytes = disk.getUsedBytes();
+        fixture.startMaintenance();
+        ManualExecutors.runQueue(fixture.getExecutors().writeTasks);
+        assertThat(disk.getUsedBytes()).isGreaterThan(usedBytes);
+        disk.crash(random);
+        fixture.openStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsEntry("signing", TestLedger.encodeLong(1));
+        fixture.assertStored(1, 1);
     }
 
     private static void appendRound(TestStore fixture, long height) {

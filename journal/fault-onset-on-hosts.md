@@ -47,9 +47,43 @@ that the budget empties marks an honest peer as failed for 30 s.
 Pacing avoids the long lag instead: above six uncertified heights, each adds 50 ms to the round interval. The run used a limit of 400 ms;
 the limit is 300 ms so that 100 rounds without a checkpoint still take under 30 s.
 
+## Scheduling and the round interval
+
+Per-thread run and wait times showed the optimizing compiler taking 0.7 cores at nice 19, while the consensus thread waited as long as it ran.
+The guess that this made the onset slow was wrong: `SCHED_IDLE` for that compiler, with 0.5 ms slices for the consensus, peer and critical threads,
+gave a window of 2.13 s against 2.07. The gains came from [the protocol](fork-onset.md) and [flood pacing](flood-pacing.md), after which three runs gave 1.5 to 1.7 s.
+The slices lowered the fault-free median by about 7 ms in one pair of runs, and were not kept.
+
+## 150 hosts
+
+| Mixed lies, cumulative | Window (s) | Refused | Fault-free p50 (ms) |
+|---|---|---|---|
+| `992e56f` | 10.5 | 64,442 | 447 |
+| Cheaper alerts and share searches, on other hosts | 12.5 | 111,091 | 473 |
+| The variant quota, flood pacing, cached slot rows, quicker resends | 4.6 | 7,074 | 472 |
+| Incremental parent lookup, no fetch of queued units (`043a182`) | 4.0 | 0 | 454 |
+| Variant: rounds of 112 ms in place of 75 (not kept) | 4.9 | 0 | 569 |
+
+The onset still gives under a third of the receipts for 3 s. Half of the instructions slower than 3 s belong to the member with the busiest gateway, whose
+validator forks.
+
+Three hosts fell behind in the warm-up of `043a182` and were over 300 blocks behind at its end; two of them lost 1.2 to 1.5 cores to other guests. Their consensus threads ran or
+waited for a processor 70 to 95% of the time. One installed no snapshot until the load had ended. In three runs that grew to 150 and then killed 49, one such host was the 101st
+validator, and ordering paused for 7 to 9 s. In one of them the host was still reading statuses 4 s after the cluster had stopped, so its queued input is the first
+suspect. Rounds of 112 ms did not help here either.
+
+## Power loss
+
+| Run | p99 from 5 s after the quorum (s) | Refused from then on |
+|---|---|---|
+| With the [start-up changes](startup.md), over 8 s | 3.2 | 281 |
+| `043a182`; 60 of 64 hosts were still creating their AOT cache | 7.4 | 25,903 |
+| `043a182`; at least five load hosts were also running simulations | 2.9 | 1,270 |
+
+The last two disturbances were mistakes of the measurement, so the fix of the 281 refusals is unconfirmed.
+
 ## Still open
 
 - The slow backlog, which also delayed restarts, has [its own entry](backlog-fetch.md).
-- Pacing has one run. It may have cost the flood 0.7 s, and has not been measured at high load, on `global` or on 150 hosts.
 - On one machine, 64 validators at 4,000/s had a p99 of 4,175 ms at `6cab99e`, against 1,277 ms for release 0.1.0 with the same
   independent load, one run each. One cause was [found later](one-machine-runs.md#independent-gateways).

@@ -25,7 +25,7 @@ import org.nauset.validator.api.fairness.Account;
 final class AccessInterceptor implements ServerInterceptor {
     /** @param needsMembership true if a validator that is joining or retired refuses the call */
     private record AccessRule(
-            Set<CallerRole> roles, boolean allowsRevoked, boolean needsMembership, ResourceKind resource) {}
+            Set<CallerRole> roles, boolean allowsRevokedGateway, boolean needsMembership, ResourceKind resource) {}
 
     private static final AccessRule RECEIPT_QUERY =
             new AccessRule(EnumSet.of(CallerRole.GATEWAY), true, true, ResourceKind.QUERIES);
@@ -52,7 +52,7 @@ final class AccessInterceptor implements ServerInterceptor {
             Map.entry("GetStatus", STATUS_QUERY),
             Map.entry("GetForkProofs", STATUS_QUERY),
             Map.entry("GetReconfiguration", STATUS_QUERY),
-            // A revoked gateway needs the epoch that removed its member to find its last receipts.
+            // A revoked gateway needs the current validators' keys and addresses to fetch its last receipts.
             Map.entry("GetEpochs", new AccessRule(EnumSet.allOf(CallerRole.class), true, false, ResourceKind.QUERIES)),
             Map.entry(
                     "SubmitApprovals",
@@ -132,7 +132,8 @@ final class AccessInterceptor implements ServerInterceptor {
                     ErrorCode.FORBIDDEN,
                     "role=" + role + " for method=" + method.getFullMethodName() + "; expected " + rule.roles());
         }
-        if (role != CallerRole.MEMBER && !rule.allowsRevoked() && context.isRevoked(session)) {
+        boolean allowsRevoked = role == CallerRole.GATEWAY && rule.allowsRevokedGateway();
+        if (role != CallerRole.MEMBER && !allowsRevoked && context.isRevoked(session)) {
             throw new RefusalException(session.createRevokedError());
         }
         ServiceStatus status = context.getStatus();

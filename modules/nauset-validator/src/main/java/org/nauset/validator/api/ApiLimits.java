@@ -25,6 +25,11 @@ public record ApiLimits(
     /** A connection usually carries one gateway with two streams, but a client library may share it among many. */
     static final int MAX_CALLS_PER_CONNECTION = 256;
 
+    /** A client may cancel all its calls four times in the window. A reset frees its slot at once, so nothing else bounds them. */
+    static final int MAX_RESETS_PER_WINDOW = 4 * MAX_CALLS_PER_CONNECTION;
+
+    static final int RESET_WINDOW_SECONDS = 5;
+
     static final int MAX_CALLERS_PER_CONNECTION = 128;
 
     /** A caller needs one; the rest cover parallel tools, and dead connections until a keepalive ping detects them. */

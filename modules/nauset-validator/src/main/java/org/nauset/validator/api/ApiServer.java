@@ -101,11 +101,13 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ApiMessages.MAX_MESSAGE_BYTES)
                 .maxConcurrentCallsPerConnection(ApiLimits.MAX_CALLS_PER_CONNECTION)
+                .maxRstFramesPerWindow(ApiLimits.MAX_RESETS_PER_WINDOW, ApiLimits.RESET_WINDOW_SECONDS)
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .addService(ServerInterceptors.intercept(service, interceptors))
-                .addService(ServerInterceptors.intercept(new HistoryService(context, feed, executors), interceptors))
+                .addService(RequestParsing.wrapService(ServerInterceptors.intercept(service, interceptors)))
+                .addService(RequestParsing.wrapService(
+                        ServerInterceptors.intercept(new HistoryService(context, feed, executors), interceptors)))
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)

@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
@@ -41,8 +42,13 @@ final class ArchiveQueries {
         return client;
     }
 
-    static GatewayRegistration readRegistration(ApiContext context, Digest clientId) throws RefusalException {
+    static GatewayRegistration readRegistration(ApiContext context, Caller caller, Digest clientId)
+            throws RefusalException {
         ClientState client = findClient(context, clientId);
+        HistoryService.checkAccess(caller, client.identity().memberIndex());
+        if (!client.isRevoked()) {
+            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+        }
         GatewayRegistration.Builder registration = GatewayRegistration.newBuilder()
                 .setIdentity(ApiMessages.toByteString(client.identity().encode()))
                 .setIsRevoked(client.isRevoked());

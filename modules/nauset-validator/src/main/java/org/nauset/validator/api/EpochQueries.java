@@ -30,17 +30,13 @@ final class EpochQueries {
                         epochs.getEpochChain().getProofs().get(epoch - 1).encode())));
     }
 
-    /** A removed member's clients get no proof after the one that removes it. */
-    EpochProofs listProofs(int knownEpoch, int memberIndex) {
+    EpochProofs listProofs(int knownEpoch) {
         EpochChain chain = epochs.getEpochChain();
         EpochProofs.Builder reply = EpochProofs.newBuilder();
         long sizeBytes = 0;
         for (int epoch = knownEpoch;
                 epoch >= 0 && epoch < chain.getNewest().getNumber() && sizeBytes < ApiMessages.TARGET_MESSAGE_BYTES;
                 epoch++) {
-            if (chain.getEpoch(epoch).committee().isRemoved(memberIndex)) {
-                break;
-            }
             ByteString proof = encodedProofs.getUnchecked(epoch + 1);
             reply.addProofs(proof);
             sizeBytes += proof.size();

@@ -51,6 +51,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
     @Override
     public void listClients(ListClientsRequest request, StreamObserver<ClientList> observer) {
         runQuery(observer, caller -> {
+            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
             Digest afterId = request.getAfterClientId().isEmpty() ? null : decodeClientId(request.getAfterClientId());
             ClientList.Builder page = ClientList.newBuilder();
             context.clients().listClientIds(caller.memberIndex()).stream()
@@ -156,7 +157,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
     }
 
     /** A reader may read every entry anyway. */
-    private static void checkAccess(Caller caller, int memberIndex) throws RefusalException {
+    static void checkAccess(Caller caller, int memberIndex) throws RefusalException {
         if (caller.role() == CallerRole.MEMBER && caller.memberIndex() != memberIndex) {
             throw new RefusalException(
                     ErrorCode.FORBIDDEN, "the entry does not belong to memberIndex=" + caller.memberIndex());

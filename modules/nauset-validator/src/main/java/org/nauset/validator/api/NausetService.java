@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.grpc.EntryChunk;
@@ -131,10 +132,12 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getGateway(GetGatewayRequest request, StreamObserver<GatewayRegistration> observer) {
+        Caller caller = CallSession.getCurrent().caller();
         runQuery(
                 executors.getArchiveExecutor(),
                 observer,
-                () -> ArchiveQueries.readRegistration(context, HistoryService.decodeClientId(request.getClientId())));
+                () -> ArchiveQueries.readRegistration(
+                        context, caller, HistoryService.decodeClientId(request.getClientId())));
     }
 
     @Override
@@ -174,8 +177,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
         runQuery(
                 session.connection().getCallExecutor(),
                 observer,
-                () -> epochQueries.listProofs(
-                        request.getKnownEpoch(), session.caller().memberIndex()));
+                () -> epochQueries.listProofs(request.getKnownEpoch()));
     }
 
     @Override

@@ -35,8 +35,10 @@ import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
+import org.nauset.protocol.grpc.ListClientsRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
+import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
@@ -119,7 +121,7 @@ final class AccessControlTest {
         fixture.publishBlock(fixture.ledger.applyBlock(EntryKind.ENROLMENT, List.of(gateway.getId()), 1, 0));
         fixture.revokeClient(gateway);
         CertifiedBlock newest = fixture.appendBlock(1, getGateway(1));
-        NausetStub stub = fixture.connectAs(getMember(2));
+        NausetStub stub = fixture.connectAs(getMember(0));
         ValidatorStatus status = requestStatus(stub).takeResponse();
         assertThat(status.getPhase()).isEqualTo(ValidatorStatus.Phase.ACTIVE);
         assertThat(status.getMutedValidatorsList()).containsExactly(3);
@@ -140,7 +142,7 @@ final class AccessControlTest {
                         .leaf()
                         .position())
                 .isEqualTo(1);
-        assertThat(requestRegistration(stub, getGateway(1).getId().toBytes())
+        assertThat(requestRegistration(stub, getGateway(4).getId().toBytes())
                         .takeResponse()
                         .hasEnrolment())
                 .isFalse();
@@ -204,6 +206,41 @@ final class AccessControlTest {
 
     static ResponseRecorder<GetStatusRequest, ValidatorStatus> requestStatus(NausetStub stub) {
         return startCall(stub::getStatus, GetStatusRequest.getDefaultInstance());
+    }
+
+    @Test
+    void refusesAMemberKeyTheRegistrationOfAnotherMembersClient() throws Exception {
+        Bytes clientId = getGateway(1).getId().toBytes();
+        assertThat(requestRegistration(fixture.connectAs(getMember(0)), clientId)
+                        .waitForError()
+                        .getCode())
+                .isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(requestRegistration(fixture.connectAs(READER), clientId)
+                        .takeResponse()
+                        .getIdentity())
+                .isNotEmpty();
+    }
+
+    @Test
+    void cutOffValidatorReportsNoClientAsValid() throws Exception {
+        fixture.revokeClient(getGateway(4));
+        fixture.millisSinceCheckpoint = 10_001;
+        NausetStub stub = fixture.connectAs(getMember(0));
+
+        assertThat(requestRegistration(stub, gateway.getId().toBytes())
+                        .waitForError()
+                        .getCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(startCall(
+                                NausetHistoryGrpc.newStub(stub.getChannel())::listClients,
+                                ListClientsRequest.getDefaultInstance())
+                        .waitForError()
+                        .getCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(requestRegistration(stub, getGateway(4).getId().toBytes())
+                        .takeResponse()
+                        .getIsRevoked())
+                .isTrue();
     }
 
     private static ResponseRecorder<GetGatewayRequest, GatewayRegistration> requestRegistration(

@@ -59,7 +59,8 @@ final class EpochAccessTest {
         assertThat(requestStatus(removedMember).waitForError().getCode()).isEqualTo(ErrorCode.NOT_ENROLLED);
         assertThat(requestStatus(replacedKey).waitForError().getCode()).isEqualTo(ErrorCode.NOT_ENROLLED);
         assertThat(requestStatus(removedGateway).waitForError().getCode()).isEqualTo(ErrorCode.REVOKED);
-        assertThat(countProofs(removedGateway)).isOne();
+        // Without the second proof, it could not use a validator whose key that change has replaced.
+        assertThat(countProofs(removedGateway)).isEqualTo(2);
         NausetStub nextKey = fixture.connectAs(
                 new ApiFixture.TestCaller(new Caller(CallerRole.MEMBER, 2, NEXT_PUBLIC_KEY), NEXT_KEY));
         assertThat(countProofs(nextKey)).isEqualTo(2);
@@ -141,6 +142,19 @@ final class EpochAccessTest {
                         .waitForError()
                         .getMessage())
                 .contains("counter=7 is outdated");
+    }
+
+    @Test
+    void refusesProofsToARevokedReader() throws Exception {
+        fixture.startEpoch(change -> change);
+        NausetStub stub = fixture.connectAs(READER);
+        assertThat(countProofs(stub)).isOne();
+
+        fixture.revokeClient(READER);
+        assertThat(startCall(stub::getEpochs, GetEpochsRequest.getDefaultInstance())
+                        .waitForError()
+                        .getCode())
+                .isEqualTo(ErrorCode.REVOKED);
     }
 
     private static int countProofs(NausetStub stub) throws Exception {

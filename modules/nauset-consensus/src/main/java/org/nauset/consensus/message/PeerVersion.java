@@ -7,9 +7,10 @@ package org.nauset.consensus.message;
 public enum PeerVersion {
     /** Release 0.1.0. */
     V1,
-    V2;
+    V2,
+    V3;
 
-    public static final PeerVersion NEWEST = V2;
+    public static final PeerVersion NEWEST = V3;
 
     public boolean supportsType(PeerMessage.Type type) {
         return compareTo(type.getFirstVersion()) >= 0;

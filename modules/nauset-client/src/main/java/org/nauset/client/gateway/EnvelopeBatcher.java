@@ -71,8 +71,8 @@ final class EnvelopeBatcher {
             }
             releaseHandler.accept(previous);
         }
-        instruction.envelope =
-                createEnvelope(EntryKind.CANCELLATION, false, instruction.sequence, List.of(Bytes.EMPTY), List.of());
+        instruction.envelope = createEnvelope(
+                EntryKind.CANCELLATION, false, instruction.sequence, List.of(instruction.cancellationTag), List.of());
     }
 
     /** Returns the envelopes of everything added since the previous call. */

@@ -152,8 +152,19 @@ public final class Gateway implements AutoCloseable {
 
     /** Races a cancellation against the instruction, or fills a gap. The outcome is FINAL if the instruction won. */
     public Submission cancel(long sequence) {
+        return cancel(sequence, Bytes.EMPTY);
+    }
+
+    /**
+     * Like {@link #cancel(long)}, and the cancellation has tag as its payload, so that a later process can recognize the receipt.
+     *
+     * @param tag empty, or 32 bytes, which validators refuse until protocol version 3 is active
+     */
+    public Submission cancel(long sequence, Bytes tag) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
+        Envelope.checkTag(tag);
         PendingInstruction instruction = table.addCancellation(sequence);
+        instruction.cancellationTag = GatewayStart.copyPayload(tag);
         driver.addRequest(instruction, true);
         return instruction.toSubmission();
     }

@@ -26,6 +26,8 @@ final class PendingInstruction {
     EnvelopeBatcher.@Nullable PendingEnvelope envelope;
 
     boolean isPayloadSigned;
+    /** The payload of its cancellation. The application's thread sets it before it requests one. */
+    volatile Bytes cancellationTag = Bytes.EMPTY;
 
     PendingInstruction(
             long sequence, @Nullable Bytes payload, long deadlineMillis, boolean isSupplied, boolean needsLookup) {

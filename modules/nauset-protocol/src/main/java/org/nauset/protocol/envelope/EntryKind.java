@@ -5,7 +5,7 @@ import org.nauset.protocol.encoding.MalformedException;
 /** The kind of an envelope, and of the entries that it becomes. */
 public enum EntryKind {
     INSTRUCTION(0),
-    /** Uses up a sequence number in place of its instruction. The payload is empty, or in an entry the expiry marker. */
+    /** Uses up a sequence number in place of its instruction. The payload is empty, a tag, or in an entry the expiry marker. */
     CANCELLATION(1),
     /** Signed by a member key. The payload is the encoded ClientIdentity of a gateway or reader. */
     ENROLMENT(2),

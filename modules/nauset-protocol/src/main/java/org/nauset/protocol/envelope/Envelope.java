@@ -38,6 +38,9 @@ public final class Envelope {
     /** The payload of the cancellation entry that an expired instruction becomes. No gateway can sign such an entry. */
     public static final Bytes EXPIRY_MARKER = Bytes.wrap("expired".getBytes(StandardCharsets.US_ASCII));
 
+    /** The size of a cancellation's tag, which differs from that of the expiry marker. */
+    public static final int TAG_BYTES = 32;
+
     private static final int ORDERED_FLAG = 1;
     private static final int DEADLINE_FLAG = 2;
 
@@ -81,13 +84,20 @@ public final class Envelope {
                 1,
                 kind.isRegistration() ? 1 : ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
         if (kind == EntryKind.CANCELLATION) {
-            payloads.forEach(payload -> MalformedException.checkRange("cancellationBytes", payload.getLength(), 0, 0));
+            payloads.forEach(Envelope::checkTag);
         } else if (kind.isRegistration()
                 && (isOrdered
                         || firstSequence != 0
                         || !decodeIdentity().computeId().equals(clientId))) {
             throw new MalformedException(
                     "registration of clientId=" + clientId + "; expected sequence 0, no flag and that ID's identity");
+        }
+    }
+
+    /** @throws MalformedException unless tag is a valid payload of a cancellation */
+    public static void checkTag(Bytes tag) {
+        if (!tag.isEmpty() && tag.getLength() != TAG_BYTES) {
+            throw new MalformedException("cancellationBytes=" + tag.getLength() + "; expected 0 or " + TAG_BYTES);
         }
     }
 
@@ -200,6 +210,12 @@ public final class Envelope {
     public void checkLimits(ProtocolParameters parameters, int protocolVersion) {
         if (hasDeadlines() && protocolVersion < Committee.EXPIRY_PROTOCOL_VERSION) {
             throw new MalformedException("a deadline needs protocolVersion=" + Committee.EXPIRY_PROTOCOL_VERSION
+                    + ", which the cluster has not activated");
+        }
+        if (kind == EntryKind.CANCELLATION
+                && protocolVersion < Committee.TAG_PROTOCOL_VERSION
+                && !payloads.stream().allMatch(Bytes::isEmpty)) {
+            throw new MalformedException("a cancellation's tag needs protocolVersion=" + Committee.TAG_PROTOCOL_VERSION
                     + ", which the cluster has not activated");
         }
         MalformedException.checkRange("envelopeBytes", encoded.getLength(), 0, parameters.maxEnvelopeBytes());

@@ -22,8 +22,11 @@ public record Committee(
     /** The first version in which an instruction can have a deadline. */
     public static final int EXPIRY_PROTOCOL_VERSION = 2;
 
+    /** The first version in which a cancellation can carry a tag. */
+    public static final int TAG_PROTOCOL_VERSION = 3;
+
     /** The highest version that this software can run. */
-    public static final int NEWEST_PROTOCOL_VERSION = EXPIRY_PROTOCOL_VERSION;
+    public static final int NEWEST_PROTOCOL_VERSION = TAG_PROTOCOL_VERSION;
 
     public Committee {
         members = List.copyOf(members);

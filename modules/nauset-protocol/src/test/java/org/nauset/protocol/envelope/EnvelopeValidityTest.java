@@ -72,6 +72,19 @@ class EnvelopeValidityTest {
     }
 
     @Test
+    void cancellationTagNeedsProtocolVersion3() {
+        ProtocolParameters parameters = SampleValues.GENESIS.parameters();
+        Envelope tagged =
+                signEnvelope(EntryKind.CANCELLATION, 0, List.of(Bytes.EMPTY, samples.createBytes(Envelope.TAG_BYTES)));
+
+        tagged.checkLimits(parameters, Committee.TAG_PROTOCOL_VERSION);
+        assertThatThrownBy(() -> tagged.checkLimits(parameters, Committee.EXPIRY_PROTOCOL_VERSION))
+                .hasMessageContaining("needs protocolVersion=3");
+        assertThatThrownBy(() -> signEnvelope(EntryKind.CANCELLATION, 0, List.of(Envelope.EXPIRY_MARKER)))
+                .hasMessageContaining("cancellationBytes=7");
+    }
+
+    @Test
     void enforcesTheGenesisLimitsExactly() {
         ProtocolParameters parameters = SampleValues.GENESIS.parameters();
         Bytes maximal = samples.createBytes(parameters.maxPayloadBytes());

@@ -2,9 +2,13 @@ package org.nauset.client.member;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.internal.query.HedgedCaller;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.api.CallerRole;
@@ -19,6 +23,8 @@ import org.nauset.protocol.grpc.ErrorCode;
 public final class MemberClient {
     /** A shorter pass over the validators would only replace the known cause with a timeout. */
     private static final Duration MIN_PASS_TIME = Duration.ofMillis(500);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final ClientContext context;
     private final Credentials credentials;
@@ -38,25 +44,22 @@ public final class MemberClient {
      */
     public Optional<Receipt> enrolClient(ClientIdentity identity, Duration timeout) {
         checkIdentity(identity);
-        if (context.getGenesis().initialClients().contains(identity)) {
-            return Optional.empty();
-        }
-        Receipt receipt;
-        try {
-            receipt = registerClient(EntryKind.ENROLMENT, identity, timeout);
-        } catch (ClientException error) {
-            if (error.getCode() == ErrorCode.PRUNED) {
-                return Optional.empty();
-            }
-            throw error;
-        }
-        if (receipt.leaf().kind() == EntryKind.REVOCATION) {
+        CallbackGuard.checkMayBlock("A MemberClient call");
+        long startNanos = System.nanoTime();
+        Optional<Receipt> receipt = context.getGenesis().initialClients().contains(identity)
+                ? Optional.empty()
+                : submitEnrolment(identity, timeout);
+        Optional<Receipt> revocation = receipt.filter(result -> result.leaf().kind() == EntryKind.REVOCATION)
+                .or(() -> findRevocation(identity, timeout, startNanos));
+        if (revocation.isPresent()) {
             throw new ClientException(
                     ErrorCode.REVOKED,
                     "clientId=%s was revoked at position=%s"
-                            .formatted(identity.computeId(), receipt.leaf().position()));
+                            .formatted(
+                                    identity.computeId(),
+                                    revocation.get().leaf().position()));
         }
-        return Optional.of(receipt);
+        return receipt;
     }
 
     /**
@@ -86,21 +89,61 @@ public final class MemberClient {
         CallbackGuard.checkMayBlock("A MemberClient call");
         Envelope envelope =
                 Envelope.signRegistration(context.getSigningContext(), credentials.getKey(), kind, identity);
-        long startNanos = System.nanoTime();
-        Duration remainingTime = timeout;
-        while (true) {
-            try (HedgedCaller caller = new HedgedCaller(context, credentials)) {
-                return caller.callAnyValidator(
+        return repeatWhileUnavailable(
+                timeout,
+                System.nanoTime(),
+                (caller, remainingTime) -> caller.callAnyValidator(
                         connection -> new RegistrationAttempt(context, connection, envelope).submitEnvelope(),
                         remainingTime,
-                        "no receipt within timeoutMillis=" + timeout.toMillis());
+                        "no receipt within timeoutMillis=" + timeout.toMillis()));
+    }
+
+    private Optional<Receipt> submitEnrolment(ClientIdentity identity, Duration timeout) {
+        return findUnless(ErrorCode.PRUNED, () -> registerClient(EntryKind.ENROLMENT, identity, timeout));
+    }
+
+    /** The receipt of an enrolment may be old, and one validator may lag or hide a revocation. */
+    private Optional<Receipt> findRevocation(ClientIdentity identity, Duration timeout, long startNanos) {
+        return findUnless(
+                ErrorCode.NOT_FOUND,
+                () -> repeatWhileUnavailable(
+                        timeout,
+                        startNanos,
+                        (caller, remainingTime) -> caller.callAnyValidator(
+                                EndPositionQuery.delayQuery(
+                                        context,
+                                        EndPositionQuery.findEnd(context, credentials, remainingTime),
+                                        connection -> RegistrationAttempt.requestRevocation(
+                                                context, connection, identity.computeId())),
+                                timeout.minusNanos(System.nanoTime() - startNanos),
+                                "too few validators confirm that the client is not revoked")));
+    }
+
+    private static Optional<Receipt> findUnless(ErrorCode absenceCode, Supplier<Receipt> query) {
+        try {
+            return Optional.of(query.get());
+        } catch (ClientException error) {
+            if (error.getCode() == absenceCode) {
+                return Optional.empty();
+            }
+            throw error;
+        }
+    }
+
+    private Receipt repeatWhileUnavailable(
+            Duration timeout, long startNanos, BiFunction<HedgedCaller, Duration, Receipt> pass) {
+        while (true) {
+            try (HedgedCaller caller = new HedgedCaller(context, credentials)) {
+                return pass.apply(caller, timeout.minusNanos(System.nanoTime() - startNanos));
             } catch (ClientException error) {
-                remainingTime = timeout.minusNanos(System.nanoTime() - startNanos);
+                Duration remainingTime = timeout.minusNanos(System.nanoTime() - startNanos);
                 if (error.getCode() != ErrorCode.UNAVAILABLE
                         || remainingTime.compareTo(MIN_PASS_TIME) < 0
                         || Thread.currentThread().isInterrupted()) {
                     throw error;
                 }
+                // A pass over validators that refuse connections ends at once.
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
     }

@@ -11,6 +11,7 @@ import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.EnvelopeResult;
@@ -62,6 +63,33 @@ final class RegistrationAttempt {
         return pollRegistration();
     }
 
+    /** Completes with the verified receipt. Fails with NOT_FOUND if the validator knows no revocation, or REVOKED if it lacks the receipt. */
+    static CompletableFuture<Receipt> requestRevocation(
+            ClientContext context, ValidatorConnection connection, Digest clientId) {
+        return callGetGateway(connection, clientId).thenCompose(reply -> {
+            if (reply.hasRevocation()) {
+                return connection.verifyReceipt(
+                        context,
+                        reply.getRevocation(),
+                        leaf -> leaf.kind() == EntryKind.REVOCATION
+                                && leaf.clientId().equals(clientId));
+            }
+            throw ClientException.createForValidator(
+                    connection.getValidatorIndex(),
+                    reply.getIsRevoked()
+                            ? ApiErrors.createError(ErrorCode.REVOKED, "clientId=" + clientId + " is revoked")
+                            : ApiErrors.createError(ErrorCode.NOT_FOUND, "clientId=" + clientId + " is not revoked"));
+        });
+    }
+
+    private static CompletableFuture<GatewayRegistration> callGetGateway(
+            ValidatorConnection connection, Digest clientId) {
+        GetGatewayRequest request = GetGatewayRequest.newBuilder()
+                .setClientId(ApiMessages.toByteString(clientId.toBytes()))
+                .build();
+        return connection.callUnary(NausetGrpc.getGetGatewayMethod(), request, TIMEOUT);
+    }
+
     private CompletableFuture<Receipt> pollRegistration() {
         return CompletableFuture.runAsync(
                         () -> {},
@@ -71,11 +99,7 @@ final class RegistrationAttempt {
     }
 
     private CompletableFuture<Receipt> requestRegistration() {
-        GetGatewayRequest request = GetGatewayRequest.newBuilder()
-                .setClientId(ApiMessages.toByteString(envelope.getClientId().toBytes()))
-                .build();
-        return connection
-                .callUnary(NausetGrpc.getGetGatewayMethod(), request, TIMEOUT)
+        return callGetGateway(connection, envelope.getClientId())
                 .exceptionallyCompose(
                         failure -> failure instanceof ClientException error && error.getCode() == ErrorCode.NOT_FOUND
                                 ? CompletableFuture.completedFuture(GatewayRegistration.getDefaultInstance())

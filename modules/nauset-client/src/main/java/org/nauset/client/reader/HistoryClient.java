@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.internal.query.HedgedCaller;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.internal.transport.ValidatorConnection;
@@ -27,6 +29,7 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ClientList;
 import org.nauset.protocol.grpc.ClientSummary;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FindTimeRequest;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -49,11 +52,13 @@ public final class HistoryClient implements AutoCloseable {
         caller = new HedgedCaller(context, credentials);
     }
 
-    /** The position after the last entry, by the newest verified checkpoint of a quorum of validators. */
+    /**
+     * The position after the last entry. Every entry that was final before this call is below it.
+     *
+     * @throws ClientException UNAVAILABLE if the cluster certifies no further block, which is the proof
+     */
     public long findEndPosition() {
-        CallbackGuard.checkMayBlock("A HistoryClient query");
-        return HedgedCaller.repeatInNewEpochs(
-                context, committee -> new EndPositionQuery(context, committee).askValidators(credentials));
+        return findEnd().position();
     }
 
     /**
@@ -65,7 +70,7 @@ public final class HistoryClient implements AutoCloseable {
         long timestampMillis = BlockTimes.roundUpToMillis(time);
         FindTimeRequest request =
                 FindTimeRequest.newBuilder().setTimestampMillis(timestampMillis).build();
-        return callAnyValidator(connection -> checkReply(
+        return findValue(connection -> checkReply(
                 connection,
                 connection.callUnary(NausetHistoryGrpc.getFindTimeMethod(), request, CALL_TIMEOUT),
                 boundary -> verifyBoundary(context.getVerifier(), boundary, timestampMillis)));
@@ -93,9 +98,9 @@ public final class HistoryClient implements AutoCloseable {
                         && !leaf.kind().isRegistration());
     }
 
-    /** The gateways and readers of the key's member. This is one validator's unverified account, normally the member's own. */
+    /** The gateways and readers of the key's member. This is the unverified account of one validator that is up to date, normally the member's own. */
     public List<RegisteredClient> listClients() {
-        return callAnyValidator(connection -> requestPages(connection, new ArrayList<>()));
+        return callCurrentValidator(connection -> requestPages(connection, new ArrayList<>()));
     }
 
     /** Ends the calls in progress. */
@@ -121,7 +126,7 @@ public final class HistoryClient implements AutoCloseable {
     }
 
     private Receipt requestReceipt(FindReceiptRequest request, Predicate<EntryLeaf> isExpected) {
-        return callAnyValidator(connection -> connection
+        return findValue(connection -> connection
                 .callUnary(NausetHistoryGrpc.getFindReceiptMethod(), request, CALL_TIMEOUT)
                 .thenCompose(batch -> connection.verifyReceipt(context, batch, isExpected)));
     }
@@ -152,12 +157,13 @@ public final class HistoryClient implements AutoCloseable {
             clients.add(new RegisteredClient(
                     identity, status.getIsRevoked(), status.getLowestOpenSequence(), status.getNextOrdinal()));
         }
-        ProtocolParameters parameters = context.getCommittee().parameters();
+        // Clients stay registered when a change lowers a limit.
         MalformedException.checkRange(
                 "clientCount",
                 clients.size(),
                 0,
-                (long) parameters.maxGatewaysPerMember() + parameters.maxReadersPerMember());
+                findHighestLimit(ProtocolParameters::maxGatewaysPerMember)
+                        + findHighestLimit(ProtocolParameters::maxReadersPerMember));
         return page.getClientsCount() > 0;
     }
 
@@ -172,6 +178,35 @@ public final class HistoryClient implements AutoCloseable {
                     }
                 },
                 context.getWorkerExecutor());
+    }
+
+    private long findHighestLimit(ToIntFunction<ProtocolParameters> limit) {
+        return context.getEpochChain().getEpochs().stream()
+                .map(epoch -> epoch.committee().parameters())
+                .mapToInt(limit)
+                .max()
+                .orElseThrow();
+    }
+
+    private EndPositionQuery.OrderEnd findEnd() {
+        CallbackGuard.checkMayBlock("A HistoryClient query");
+        return EndPositionQuery.findEnd(context, credentials, QUERY_TIMEOUT);
+    }
+
+    /** Any validator can prove a value, but only f + 1 that are up to date show its absence. */
+    private <T> T findValue(Function<ValidatorConnection, CompletableFuture<T>> query) {
+        try {
+            return callAnyValidator(query);
+        } catch (ClientException error) {
+            if (error.getCode() != ErrorCode.NOT_FOUND) {
+                throw error;
+            }
+            return callCurrentValidator(query);
+        }
+    }
+
+    private <T> T callCurrentValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {
+        return callAnyValidator(EndPositionQuery.delayQuery(context, findEnd(), query));
     }
 
     private <T> T callAnyValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
@@ -87,6 +88,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
     private volatile boolean hasBacklog;
+    private volatile UnaryOperator<ValidatorStatus.Builder> statusFilter = UnaryOperator.identity();
+    private volatile UnaryOperator<GatewayRegistration.Builder> registrationFilter = UnaryOperator.identity();
     private volatile List<EpochProof> epochProofs = List.of();
     private final AtomicInteger epochRequestCount = new AtomicInteger();
 
@@ -121,6 +124,14 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** If true, every request gets a backlog report. */
     public void setHasBacklog(boolean hasBacklog) {
         this.hasBacklog = hasBacklog;
+    }
+
+    public void setStatusFilter(UnaryOperator<ValidatorStatus.Builder> filter) {
+        statusFilter = filter;
+    }
+
+    public void setRegistrationFilter(UnaryOperator<GatewayRegistration.Builder> filter) {
+        registrationFilter = filter;
     }
 
     public void setFirstRetainedPosition(long firstRetainedPosition) {
@@ -289,7 +300,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                             reply.setRevocation(ApiMessages.encodeReceipts(List.of(alterReceipt(receipt))));
                         }
                     }
-                    return reply.build();
+                    return registrationFilter.apply(reply).build();
                 }));
     }
 
@@ -302,7 +313,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             Bytes checkpoint = blocks.isEmpty()
                     ? Bytes.EMPTY
                     : blocks.get(blocks.size() - 1).checkpoint().encode();
-            return Optional.of(ValidatorStatus.newBuilder()
+            ValidatorStatus.Builder status = ValidatorStatus.newBuilder()
+                    .setLastSignedRound(blocks.size())
+                    .setEpoch(epochProofs.size())
                     .setValidatorIndex(validatorIndex)
                     .setPhase(ValidatorStatus.Phase.ACTIVE)
                     .setFirstRetainedPosition(firstRetainedPosition)
@@ -310,8 +323,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                             blocks.isEmpty() ? 0 : blocks.get(blocks.size() - 1).getHeight())
                     .setMillisSinceCheckpoint(
                             isCutOff ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cutOffNanos) : 0)
-                    .setCheckpoint(ApiMessages.toByteString(checkpoint))
-                    .build());
+                    .setCheckpoint(ApiMessages.toByteString(checkpoint));
+            return Optional.of(statusFilter.apply(status).build());
         });
     }
 

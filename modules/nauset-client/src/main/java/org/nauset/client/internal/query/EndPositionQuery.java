@@ -1,0 +1,226 @@
+package org.nauset.client.internal.query;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.ApiErrors;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.ValidatorStatus;
+
+/**
+ * Finds a verified checkpoint that is no older than the call, whatever f validators say. For one thread.
+ *
+ * <p>Block h is decided only after q validators have durably signed a round above h, and any two quorums share an honest
+ * validator. So if q validators report, after the call, that they have signed no round above h, block h did not exist at
+ * the call. The query waits for such a block. It must also belong to the epoch of those validators, so f + 1 of them have to
+ * report that they have certified it.
+ */
+public final class EndPositionQuery {
+    /** A certified height, and the position after its entries. */
+    public record OrderEnd(long height, long position) {}
+
+    /** Four polls per idle round. */
+    private static final long POLL_INTERVAL_MILLIS = 125;
+
+    /** How long a validator may take to certify a block that f + 1 others have. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Set<ValidatorStatus.Role> SIGNING_ROLES = Set.of(
+            ValidatorStatus.Role.VOTING,
+            ValidatorStatus.Role.LEAVING,
+            // Release 0.1.0 has no roles.
+            ValidatorStatus.Role.ROLE_UNSPECIFIED);
+
+    private record Reply(ValidatorConnection connection, CompletableFuture<ValidatorStatus> status) {}
+
+    private final ClientContext context;
+    private final Committee committee;
+    private final long deadlineNanos;
+    private final ErrorTally errors;
+
+    /** At most one per validator. */
+    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+
+    // By validator index.
+    private final Map<Integer, Long> firstSignedRounds = new HashMap<>();
+    private final Map<Integer, Long> certifiedHeights = new HashMap<>();
+    private final Set<Integer> unansweredValidators = new HashSet<>();
+
+    private int failedCount;
+    private OrderEnd newestEnd = new OrderEnd(0, 0);
+
+    private EndPositionQuery(ClientContext context, Committee committee, long deadlineNanos) {
+        this.context = context;
+        this.committee = committee;
+        this.deadlineNanos = deadlineNanos;
+        errors = new ErrorTally(() -> committee);
+    }
+
+    /**
+     * Every entry that was final before this call is below the result.
+     *
+     * @throws ClientException UNAVAILABLE unless a quorum certifies a block within timeout
+     */
+    public static OrderEnd findEnd(ClientContext context, Credentials credentials, Duration timeout) {
+        return findEnd(context, credentials, timeout, Long.MAX_VALUE);
+    }
+
+    /** Also returns, even without a quorum, once a verified checkpoint reaches sufficientPosition. */
+    public static OrderEnd findEnd(
+            ClientContext context, Credentials credentials, Duration timeout, long sufficientPosition) {
+        // The sum may overflow; only differences are used.
+        long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
+        return HedgedCaller.repeatInNewEpochs(
+                context,
+                committee -> new EndPositionQuery(context, committee, deadlineNanos)
+                        .askValidators(credentials, sufficientPosition));
+    }
+
+    /** Returns a query that runs only once its validator has certified the block at end, so that an absence is current. */
+    public static <T> Function<ValidatorConnection, CompletableFuture<T>> delayQuery(
+            ClientContext context, OrderEnd end, Function<ValidatorConnection, CompletableFuture<T>> query) {
+        return connection -> waitForHeight(
+                        context, connection, end.height(), System.nanoTime() + CATCH_UP_TIMEOUT.toNanos())
+                .thenCompose(status -> query.apply(connection));
+    }
+
+    private static CompletableFuture<ValidatorStatus> waitForHeight(
+            ClientContext context, ValidatorConnection connection, long height, long deadlineNanos) {
+        return connection.requestStatus(CATCH_UP_TIMEOUT).thenCompose(status -> {
+            if (status.getCertifiedHeight() >= height) {
+                return CompletableFuture.completedFuture(status);
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw createUnavailableError(
+                        connection, "certifiedHeight=" + status.getCertifiedHeight() + "; expected at least " + height);
+            }
+            return waitForNextPoll(context)
+                    .thenCompose(elapsed -> waitForHeight(context, connection, height, deadlineNanos));
+        });
+    }
+
+    private static CompletableFuture<Void> waitForNextPoll(ClientContext context) {
+        Executor executor = CompletableFuture.delayedExecutor(
+                POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, context.selectEventLoop());
+        return CompletableFuture.runAsync(() -> {}, executor);
+    }
+
+    private static ClientException createUnavailableError(ValidatorConnection connection, String message) {
+        return ClientException.createForValidator(
+                connection.getValidatorIndex(), ApiErrors.createError(ErrorCode.UNAVAILABLE, message));
+    }
+
+    private OrderEnd askValidators(Credentials credentials, long sufficientPosition) {
+        List<ValidatorConnection> connections = new ArrayList<>();
+        try {
+            for (int index : context.listValidators(credentials)) {
+                ValidatorConnection connection = context.openConnection(credentials, index, context.selectEventLoop());
+                connections.add(connection);
+                unansweredValidators.add(index);
+                queueReply(connection, connection.requestStatus(computeRemainingTime()));
+            }
+            // The last reply may be the one that reveals a new epoch, or the cause of the failure.
+            while (!unansweredValidators.isEmpty() || connections.size() - failedCount >= committee.getQuorumSize()) {
+                Reply reply = replies.poll(computeRemainingTime().toNanos(), TimeUnit.NANOSECONDS);
+                if (reply == null || context.getCommittee().epoch() != committee.epoch()) {
+                    break;
+                }
+                addReply(reply);
+                if (newestEnd.position() >= sufficientPosition || isNewestEndCurrent()) {
+                    return newestEnd;
+                }
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        } finally {
+            connections.forEach(ValidatorConnection::close);
+        }
+        throw errors.createFailure(
+                "the end of the order is unknown, because no block after height=%s is certified: activeCount=%s, quorumSize=%s"
+                        .formatted(newestEnd.height(), firstSignedRounds.size(), committee.getQuorumSize()));
+    }
+
+    private Duration computeRemainingTime() {
+        return Duration.ofNanos(deadlineNanos - System.nanoTime());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback queues both results and failures.
+    private void queueReply(ValidatorConnection connection, CompletableFuture<ValidatorStatus> status) {
+        status.whenComplete((result, failure) -> replies.add(new Reply(connection, status)));
+    }
+
+    private void addReply(Reply reply) {
+        ValidatorConnection connection = reply.connection();
+        int index = connection.getValidatorIndex();
+        unansweredValidators.remove(index);
+        try {
+            addStatus(connection, ClientException.joinCall(reply.status()));
+            queueReply(
+                    connection,
+                    waitForNextPoll(context).thenCompose(elapsed -> connection.requestStatus(computeRemainingTime())));
+        } catch (ClientException error) {
+            failedCount++;
+            errors.addError(index, error);
+        } catch (MalformedException exception) {
+            failedCount++;
+            errors.addError(index, ClientException.createForInvalidReply(index, exception));
+        }
+    }
+
+    private void addStatus(ValidatorConnection connection, ValidatorStatus status) {
+        if (!status.getCheckpoint().isEmpty()) {
+            Checkpoint checkpoint = ApiMessages.decodeCheckpoint(status.getCheckpoint());
+            if (checkpoint.header().height() > newestEnd.height()) {
+                context.getVerifier().verifyCheckpoint(checkpoint);
+                newestEnd = new OrderEnd(
+                        checkpoint.header().height(), checkpoint.header().getEndPosition());
+            }
+        }
+        int index = connection.getValidatorIndex();
+        // Before it is active, a validator with a restored disk does not know its last round.
+        if (status.getPhase() == ValidatorStatus.Phase.ACTIVE
+                && SIGNING_ROLES.contains(status.getRole())
+                && status.getEpoch() == committee.epoch()) {
+            firstSignedRounds.putIfAbsent(index, Math.max(status.getLastSignedRound(), status.getQuorumRound()));
+            certifiedHeights.put(index, status.getCertifiedHeight());
+        } else {
+            errors.addError(
+                    index,
+                    createUnavailableError(
+                            connection,
+                            "phase=%s, role=%s, epoch=%s"
+                                    .formatted(status.getPhase(), status.getRole(), status.getEpoch())));
+        }
+    }
+
+    private boolean isNewestEndCurrent() {
+        long minHeight = firstSignedRounds.values().stream()
+                .sorted()
+                .skip(committee.getQuorumSize() - 1)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        long certifiedCount = certifiedHeights.values().stream()
+                .filter(height -> height >= minHeight)
+                .count();
+        return newestEnd.height() >= minHeight && certifiedCount > committee.getFaultBound();
+    }
+}

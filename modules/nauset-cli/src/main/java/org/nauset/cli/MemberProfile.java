@@ -2,7 +2,6 @@ package org.nauset.cli;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.nauset.protocol.control.Announcement;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -50,20 +49,29 @@ public record MemberProfile(int memberIndex, String name, NetworkAddress peerAdd
         }
     }
 
-    /** Returns the index of the member with this name, or else with this index. */
+    /** Returns the index of the member with this name or index. Fails unless exactly one matches. */
     public static int findMemberIndex(List<Member> members, String nameOrIndex) {
         return findMemberIndex(members, nameOrIndex, "");
     }
 
     static int findMemberIndex(List<Member> members, String nameOrIndex, String errorSuffix) {
-        return Stream.concat(
-                        members.stream().filter(member -> member.name().equals(nameOrIndex)),
-                        members.stream().filter(member -> nameOrIndex.equals(Integer.toString(member.memberIndex()))))
-                .findFirst()
-                .orElseThrow(() -> new CommandException("member=" + nameOrIndex + "; expected one of "
-                        + members.stream().map(Member::name).distinct().collect(Collectors.joining(", "))
-                        + errorSuffix))
-                .memberIndex();
+        List<Integer> indexes = members.stream()
+                .filter(member ->
+                        member.name().equals(nameOrIndex) || nameOrIndex.equals(Integer.toString(member.memberIndex())))
+                .map(Member::memberIndex)
+                .distinct()
+                .sorted()
+                .toList();
+        if (indexes.isEmpty()) {
+            throw new CommandException("member=" + nameOrIndex + "; expected one of "
+                    + members.stream().map(Member::name).distinct().collect(Collectors.joining(", "))
+                    + errorSuffix);
+        }
+        if (indexes.size() > 1) {
+            throw new CommandException("member=" + nameOrIndex + " matches the member indexes " + indexes
+                    + "; expected an index or a name that only one member has had");
+        }
+        return indexes.getFirst();
     }
 
     public Announcement signAnnouncement(EpochChain epochs, SigningKey validatorKey, SigningKey memberKey) {

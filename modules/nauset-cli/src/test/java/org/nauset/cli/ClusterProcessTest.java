@@ -121,6 +121,7 @@ class ClusterProcessTest {
         checkEqualLinesOfTwoProcessesWithOneKey();
         checkReportAfterSigterm();
         checkReportAfterFailedWrite();
+        checkTruncatedLineFromAPipe();
         checkSetupMistake("unenrolled", layout.getGenesisFile(), "its member must enrol it first");
         checkSetupMistake("foreign", writeOtherGenesisFile(), "another cluster's genesis file");
         checkRefusalReason();
@@ -204,6 +205,15 @@ class ClusterProcessTest {
                 "cannot write to standard output",
                 "lines 1 to " + finalCount + ", from sequence=1, are final",
                 "nothing after line " + finalCount + " was submitted");
+    }
+
+    private void checkTruncatedLineFromAPipe() throws Exception {
+        Process process = prepareSubmit("truncated", 0).start();
+        process.getOutputStream().write("pay A 1000000 EUR\npay B 100".getBytes(UTF_8));
+        process.getOutputStream().close();
+        CommandResult result = CommandResult.waitForResult(directory.resolve("truncated"), process)
+                .assertFailure("line 2 has no line end", "nothing after line 1 was submitted");
+        assertThat(result.output()).hasLineCount(1);
     }
 
     private void checkRefusalReason() throws Exception {

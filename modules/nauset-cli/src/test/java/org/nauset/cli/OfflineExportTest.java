@@ -60,6 +60,15 @@ class OfflineExportTest {
         runExport("--from=6").assertFailure("signature at height=11 is invalid");
     }
 
+    @Test
+    void refusesAMemberNameThatAnUnknownLaterMemberMayHave() throws Exception {
+        TestLog.writeBlocks(directory.resolve("data"), TestLog.extendChain(CHAIN, 14, Bytes.EMPTY, 4));
+
+        runExport("--member=member-0").assertFailure("memberIndex=4", "--epochs");
+        assertThat(exportPositions("--member=member-0", "--to=12")).hasSize(12);
+        assertThat(exportPositions("--member=0")).hasSize(12);
+    }
+
     private List<Integer> exportPositions(String... options) throws Exception {
         return runExport(options).assertSuccess().parseLines().stream()
                 .map(line -> line.get("position").asInt())

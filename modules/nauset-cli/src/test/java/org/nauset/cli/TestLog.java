@@ -50,6 +50,11 @@ final class TestLog {
 
     /** Extends prefix to blockCount blocks. The block at height h has h mod 3 entries, all with payload. */
     static List<CertifiedBlock> extendChain(List<CertifiedBlock> prefix, int blockCount, Bytes payload) {
+        return extendChain(prefix, blockCount, payload, 0);
+    }
+
+    static List<CertifiedBlock> extendChain(
+            List<CertifiedBlock> prefix, int blockCount, Bytes payload, int memberIndex) {
         List<CertifiedBlock> blocks = new ArrayList<>(prefix);
         while (blocks.size() < blockCount) {
             long height = blocks.size() + 1L;
@@ -57,7 +62,8 @@ final class TestLog {
                     blocks.isEmpty() ? 0 : blocks.getLast().getHeader().getEndPosition();
             List<Entry> entries = new ArrayList<>();
             for (long position = firstPosition; position < firstPosition + height % 3; position++) {
-                entries.add(new Entry(position, EntryKind.INSTRUCTION, 0, Digest.ZERO, position, position, payload));
+                entries.add(new Entry(
+                        position, EntryKind.INSTRUCTION, memberIndex, Digest.ZERO, position, position, payload));
             }
             MerkleTree tree = new MerkleTree(entries);
             BlockHeader header = new BlockHeader(

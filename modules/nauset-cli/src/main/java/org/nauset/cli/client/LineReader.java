@@ -1,5 +1,7 @@
 package org.nauset.cli.client;
 
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Shorts;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -56,7 +58,8 @@ final class LineReader {
 
     /**
      * Text in another encoding would become wrong payloads, and a final instruction cannot be withdrawn. A UTF-16 line
-     * may have no NUL before its first LF byte, so this checks all the input that has arrived.
+     * may have no NUL before its first LF byte, so this checks all the input that has arrived. A NUL in what can only be
+     * UTF-8 is left to its own line.
      */
     private void checkEncoding() throws IOException {
         byte[] prefix = new byte[PREFIX_BYTES];
@@ -67,7 +70,11 @@ final class LineReader {
         if (firstCodeUnit == 0xfeff || firstCodeUnit == 0xfffe) {
             throw new CommandException("the input starts with a UTF-16 byte-order mark; save it as UTF-8");
         }
-        if (IntStream.range(0, length).anyMatch(index -> prefix[index] == 0)) {
+        int nulIndex = Bytes.indexOf(prefix, (byte) 0);
+        boolean hasWideLineEnd = IntStream.range(0, length / 2)
+                .map(index -> Shorts.fromBytes(prefix[2 * index], prefix[2 * index + 1]))
+                .anyMatch(codeUnit -> codeUnit == 0x0a00 || codeUnit == 0x000a);
+        if (hasWideLineEnd || (nulIndex >= 0 && nulIndex < length && !Utf8.isWellFormed(prefix, 0, nulIndex))) {
             throw new CommandException("the input " + NUL_MESSAGE);
         }
     }
@@ -90,6 +97,11 @@ final class LineReader {
             }
         }
         return true;
+    }
+
+    /** Whether the input ended inside the line that was read last. */
+    boolean isLineEndMissing() {
+        return isAtEnd;
     }
 
     /** The number, from 1, of the line that was read last. */

@@ -11,10 +11,13 @@ import org.nauset.protocol.encoding.Bytes;
 /** Reads one payload per line, as text or in Base64. */
 final class PayloadReader {
     private final LineReader lines;
+    private final boolean isRegularFile;
     private final int maxPayloadBytes;
     private final boolean isBase64;
 
-    PayloadReader(InputStream input, int maxPayloadBytes, boolean isBase64) {
+    /** @param isRegularFile false for a pipe, which also ends when its producer is killed in the middle of a line */
+    PayloadReader(InputStream input, boolean isRegularFile, int maxPayloadBytes, boolean isBase64) {
+        this.isRegularFile = isRegularFile;
         // Base64 needs four thirds of the size, and may be padded with spaces.
         lines = new LineReader(input, isBase64 ? 2 * maxPayloadBytes + 4 : maxPayloadBytes);
         this.maxPayloadBytes = maxPayloadBytes;
@@ -25,6 +28,10 @@ final class PayloadReader {
     @Nullable
     Bytes readPayload() throws IOException {
         byte[] line = lines.readLine();
+        if (line != null && !isRegularFile && lines.isLineEndMissing()) {
+            throw new CommandException("line " + getLineNumber()
+                    + " has no line end, so it may be truncated; expected LF or CRLF after every line from a pipe");
+        }
         return line == null ? null : Bytes.wrap(isBase64 ? decodeBase64(line) : line);
     }
 

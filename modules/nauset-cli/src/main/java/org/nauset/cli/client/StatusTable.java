@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ValidatorStatus;
+import org.nauset.validator.api.ServiceStatus;
 
 /** Formats validators' reports for people. */
 final class StatusTable {
@@ -50,6 +51,9 @@ final class StatusTable {
         if (status.getPhase() == ValidatorStatus.Phase.ACTIVE && hasStoppedSigning(status)) {
             notes.add("not signing");
         }
+        if (isStalled(status)) {
+            notes.add("no checkpoint for " + status.getMillisSinceCheckpoint() / 1000 + " s");
+        }
         if (status.getMutedValidatorsCount() > 0) {
             notes.add("muted " + status.getMutedValidatorsList());
         }
@@ -68,6 +72,7 @@ final class StatusTable {
                 .filter(index -> reports.get(index) instanceof StatusReport.Answer(ValidatorStatus status)
                         && status.getPhase() == ValidatorStatus.Phase.ACTIVE
                         && !hasStoppedSigning(status)
+                        && !isStalled(status)
                         && !NON_VOTING_ROLES.contains(status.getRole())
                         && !isMuted(committee, index, reports)
                         && !isBehind(committee, status, reports))
@@ -139,9 +144,10 @@ final class StatusTable {
         if (isMuted(committee, index, reports)) {
             return "muted";
         }
-        return status.getPhase() == ValidatorStatus.Phase.ACTIVE && isBehind(committee, status, reports)
-                ? "behind"
-                : status.getPhase().name().toLowerCase(Locale.ROOT);
+        if (status.getPhase() == ValidatorStatus.Phase.ACTIVE && isBehind(committee, status, reports)) {
+            return "behind";
+        }
+        return isStalled(status) ? "stalled" : status.getPhase().name().toLowerCase(Locale.ROOT);
     }
 
     /** A validator that is cut off from its peers does not know that they have advanced. Up to f reports may be false. */
@@ -160,6 +166,12 @@ final class StatusTable {
                         && status.getMutedValidatorsList().contains(index))
                 .toList();
         return accusers.contains(index) || accusers.size() > committee.getFaultBound();
+    }
+
+    /** If all rounds stop, no validator is behind the others or their quorum. */
+    private static boolean isStalled(ValidatorStatus status) {
+        return status.getPhase() == ValidatorStatus.Phase.ACTIVE
+                && status.getMillisSinceCheckpoint() > ServiceStatus.CHECKPOINT_TIMEOUT_MILLIS;
     }
 
     /** Release 0.1.0 shows it only by its rounds. */

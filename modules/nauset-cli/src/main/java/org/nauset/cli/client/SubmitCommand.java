@@ -1,5 +1,7 @@
 package org.nauset.cli.client;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,10 +62,14 @@ public final class SubmitCommand implements Callable<Integer> {
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             GatewaySettings settings = GatewaySettings.fromConfig(config).withOrdered(true);
-            PayloadReader input = new PayloadReader(
-                    System.in, context.getGenesis().parameters().maxPayloadBytes(), isBase64);
             try (GatewayClaim claim = GatewayClaim.acquire(context, credentials, timeout)) {
                 GatewayStart start = GatewayStart.discover(context, credentials, timeout);
+                // The discovery has fetched the current epoch, whose limit may be above that of the genesis.
+                PayloadReader input = new PayloadReader(
+                        System.in,
+                        Files.isRegularFile(Path.of("/dev/stdin")),
+                        context.getCommittee().parameters().maxPayloadBytes(),
+                        isBase64);
                 try (Gateway gateway = Gateway.open(context, credentials, settings, start, this::recordReceipt)) {
                     LineSubmitter submitter = new LineSubmitter(
                             gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout, lifetime);

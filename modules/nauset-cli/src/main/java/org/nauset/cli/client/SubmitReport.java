@@ -46,7 +46,11 @@ final class SubmitReport {
         List<String> states = lines.stream().map(SubmitReport::describeState).toList();
         int startIndex = 0;
         for (int index = 0; index < lines.size(); index++) {
-            if (index + 1 == lines.size() || !states.get(index + 1).equals(states.get(index))) {
+            // Printed lines have left the list, so its neighbours need not be neighbours in the input.
+            if (index + 1 == lines.size()
+                    || !states.get(index + 1).equals(states.get(index))
+                    || lines.get(index + 1).submission().sequence()
+                            != lines.get(index).submission().sequence() + 1) {
                 SubmittedLine first = lines.get(startIndex);
                 parts.add("lines %s to %s, from sequence=%s, %s"
                         .formatted(

@@ -58,7 +58,7 @@ class LineReaderTest {
     @Test
     void decodesBase64UpToThePayloadLimit() throws IOException {
         PayloadReader reader = new PayloadReader(
-                new ByteArrayInputStream("AAoN/w==\r\n YQ \nAAAAAAA=\npay A\n".getBytes(UTF_8)), 4, true);
+                new ByteArrayInputStream("AAoN/w==\r\n YQ \nAAAAAAA=\npay A\n".getBytes(UTF_8)), true, 4, true);
         assertThat(reader.readPayload().toHex()).isEqualTo("000a0dff");
         assertThat(reader.readPayload().toHex()).isEqualTo("61");
         assertThatThrownBy(reader::readPayload).hasMessage("line 3 has payloadBytes=5; expected at most 4");
@@ -77,6 +77,15 @@ class LineReaderTest {
                 new ByteArrayInputStream("x".repeat(1 << 20).getBytes(UTF_8));
         assertThatThrownBy(() -> readLines(input)).hasMessageContaining("line 1 exceeds");
         assertThat(input.available()).isGreaterThan(1 << 19);
+    }
+
+    @Test
+    void returnsTheLinesBeforeAnEarlyNulByte() throws IOException {
+        LineReader reader =
+                new LineReader(new ByteArrayInputStream("pay A 1\npay B 2\npay\0C 3\n".getBytes(UTF_8)), 100);
+        assertThat(reader.readLine()).asString().isEqualTo("pay A 1");
+        assertThat(reader.readLine()).asString().isEqualTo("pay B 2");
+        assertThatThrownBy(reader::readLine).hasMessageContaining("line 3 has a NUL byte");
     }
 
     private static List<String> readLines(InputStream input) throws IOException {

@@ -106,4 +106,22 @@ class StatusTableTest {
         assertThat(lines.get(4)).contains(" nothing ").doesNotContain("active");
         assertThat(lines.get(5)).contains(" muted ", " unknown");
     }
+
+    @Test
+    void countsNoValidatorAsActiveWhileOrderingHasStopped() {
+        Map<Integer, StatusReport> reports = new TreeMap<>();
+        for (long ageMillis : List.of(5_000L, 5_001L, 35_000L, 35_000L)) {
+            reports.put(
+                    reports.size(),
+                    new StatusReport.Answer(ValidatorStatus.newBuilder()
+                            .setPhase(ValidatorStatus.Phase.ACTIVE)
+                            .setMillisSinceCheckpoint(ageMillis)
+                            .build()));
+        }
+
+        List<String> lines = StatusTable.formatTable(false, EpochChain.create(SampleChange.CLUSTER.genesis()), reports);
+
+        assertThat(lines.get(0)).startsWith("1 of 4 validators are active");
+        assertThat(lines.get(5)).contains(" stalled ").endsWith("no checkpoint for 35 s");
+    }
 }

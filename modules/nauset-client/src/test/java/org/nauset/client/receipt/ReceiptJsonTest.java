@@ -68,4 +68,21 @@ class ReceiptJsonTest {
             assertThatThrownBy(() -> ReceiptJson.verifyLine(line, otherCluster)).hasMessageContaining("signature");
         }
     }
+
+    @Test
+    void rejectsOtherSpellingsOfTheKind() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            String line = ReceiptJson.formatReceipt(
+                    FakeCluster.waitForOutcome(cluster.openGateway(0).submit(FakeCluster.createPayload(0)))
+                            .receipt());
+            for (String kind : List.of("INSTRUCTION", "Instruction", " instruction", "instruction\\t", "ınstruction")) {
+                assertThatThrownBy(
+                                () -> ReceiptJson.verifyLine(
+                                        line.replace("instruction", kind),
+                                        cluster.getContext().getVerifier()),
+                                kind)
+                        .hasMessageContaining("kind");
+            }
+        }
+    }
 }

@@ -6,8 +6,11 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -15,6 +18,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -37,15 +41,14 @@ public final class JsonDocuments {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .addModule(new SimpleModule()
                     .addSerializer(Enum.class, new LowerCaseSerializer())
+                    .setDeserializerModifier(new LowerCaseEnums())
                     .addSerializer(Bytes.class, new HexSerializer())
                     .addDeserializer(Bytes.class, new HexDeserializer()))
             .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .build();
 
@@ -149,6 +152,41 @@ public final class JsonDocuments {
         @Override
         public void serialize(Object value, JsonGenerator generator, SerializerProvider provider) throws IOException {
             generator.writeString(((Enum<?>) value).name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    /** Jackson's own lookup of an enum trims the text, and can only ignore the case altogether. */
+    private static final class LowerCaseEnums extends BeanDeserializerModifier {
+        private static final long serialVersionUID = 1L;
+
+        @Override
+        public JsonDeserializer<?> modifyEnumDeserializer(
+                DeserializationConfig config,
+                JavaType type,
+                BeanDescription description,
+                JsonDeserializer<?> original) {
+            return new LowerCaseDeserializer(type.getRawClass().getEnumConstants());
+        }
+    }
+
+    private static final class LowerCaseDeserializer extends JsonDeserializer<Object> {
+        private final Map<String, Object> constantsByName = new LinkedHashMap<>();
+
+        LowerCaseDeserializer(Object[] constants) {
+            for (Object constant : constants) {
+                constantsByName.put(((Enum<?>) constant).name().toLowerCase(Locale.ROOT), constant);
+            }
+        }
+
+        @Override
+        public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            String text = context.readValue(parser, String.class);
+            // In a Turkish locale, release 0.1.0 wrote every "i" without its dot.
+            Object constant = constantsByName.get(text.contains("i") ? text : text.replace('\u0131', 'i'));
+            if (constant == null) {
+                throw new IllegalArgumentException("expected one of " + constantsByName.keySet());
+            }
+            return constant;
         }
     }
 

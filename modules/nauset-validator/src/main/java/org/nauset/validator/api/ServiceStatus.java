@@ -25,7 +25,7 @@ public record ServiceStatus(
         boolean isDiskFull) {
 
     /** Ten idle rounds: a cluster with a quorum makes a checkpoint in every round. */
-    private static final long CHECKPOINT_TIMEOUT_MILLIS = 5_000;
+    public static final long CHECKPOINT_TIMEOUT_MILLIS = 5_000;
 
     /** Longer, so that envelopes wait out a short pause of the cluster instead of being refused. */
     private static final long SUBMISSION_CHECKPOINT_TIMEOUT_MILLIS = 8_000;
@@ -73,7 +73,8 @@ public record ServiceStatus(
     /** Returns why this validator's state may be stale, or null if it is current. */
     @Nullable
     ApiError findStalenessError() {
-        return findStalenessError(CHECKPOINT_TIMEOUT_MILLIS);
+        ApiError error = findStalenessError(CHECKPOINT_TIMEOUT_MILLIS);
+        return error != null && isDiskFull ? createFullDiskError() : error;
     }
 
     private @Nullable ApiError findStalenessError(long checkpointTimeoutMillis) {
@@ -126,8 +127,7 @@ public record ServiceStatus(
             return createUnavailableError("this validator is muted: its key has signed two units for one round");
         }
         if (isDiskFull) {
-            return createUnavailableError(
-                    "the disk is full, so this validator does not sign: freeDiskBytes=" + freeDiskBytes);
+            return createFullDiskError();
         }
         if (isDiskNearlyFull) {
             return createUnavailableError("the disk is nearly full: freeDiskBytes=" + freeDiskBytes);
@@ -138,6 +138,11 @@ public record ServiceStatus(
                         "this validator has stopped signing at lastSignedRound=" + core.lastSignedRound()
                                 + ", quorumRound=" + core.quorumRound() + "; its disk may not complete an fsync")
                 : stalenessError;
+    }
+
+    private ApiError createFullDiskError() {
+        return createUnavailableError(
+                "the disk is full, so this validator does not sign: freeDiskBytes=" + freeDiskBytes);
     }
 
     ValidatorStatus.Builder toMessage() {

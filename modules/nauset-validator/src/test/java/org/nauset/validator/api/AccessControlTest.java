@@ -20,6 +20,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
@@ -241,6 +242,16 @@ final class AccessControlTest {
                         .takeResponse()
                         .getIsRevoked())
                 .isTrue();
+    }
+
+    @Test
+    void namesAFullDiskAsTheCauseOfAStaleState() throws Exception {
+        fixture.phase = CoreStatus.Phase.STARTING;
+        fixture.isDiskFull = true;
+        assertThat(startCall(fixture.connectAs(gateway)::getGatewayStatus, GetGatewayStatusRequest.getDefaultInstance())
+                        .waitForError()
+                        .getMessage())
+                .contains("the disk is full");
     }
 
     private static ResponseRecorder<GetGatewayRequest, GatewayRegistration> requestRegistration(

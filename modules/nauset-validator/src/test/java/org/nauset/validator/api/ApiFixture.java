@@ -108,6 +108,7 @@ final class ApiFixture implements AutoCloseable {
     volatile long millisSinceCheckpoint;
     volatile long lagBlockCount;
     volatile boolean isDiskNearlyFull;
+    volatile boolean isDiskFull;
     volatile MaintenanceStatus maintenance = MaintenanceStatus.STARTING;
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
@@ -271,6 +272,6 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 List.of());
-        return new ServiceStatus(core, epochs.getStatus(), List.of(1, 2), 0, 1234, isDiskNearlyFull, false);
+        return new ServiceStatus(core, epochs.getStatus(), List.of(1, 2), 0, 1234, isDiskNearlyFull, isDiskFull);
     }
 }

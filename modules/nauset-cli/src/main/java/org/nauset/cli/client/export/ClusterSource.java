@@ -8,6 +8,7 @@ import org.nauset.cli.CommandException;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.client.reader.HistoryClient;
@@ -24,6 +25,13 @@ record ClusterSource(ClientContext context, Credentials credentials, HistoryClie
     @Override
     public long findEndPosition() {
         return history.findEndPosition();
+    }
+
+    /** Unlike the current end, this needs no further block. */
+    @Override
+    public long findEndPosition(long sufficientPosition) {
+        return EndPositionQuery.findEnd(context, credentials, BLOCK_TIMEOUT, sufficientPosition)
+                .position();
     }
 
     @Override

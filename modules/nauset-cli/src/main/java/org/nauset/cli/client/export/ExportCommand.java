@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,10 @@ public final class ExportCommand implements Runnable {
     EpochsOption epochsOption;
 
     private @Nullable Integer memberIndex;
+
+    /** If the member is selected by name: the members from this index on are unknown, and may have that name too. */
+    private int firstUnnamedIndex = Integer.MAX_VALUE;
+
     private long nextPosition;
     private long lineCount;
 
@@ -115,7 +120,7 @@ public final class ExportCommand implements Runnable {
                 credentials.checkRole(CallerRole.READER);
                 if (member != null) {
                     try (ClusterClient client = new ClusterClient(context, credentials)) {
-                        memberIndex = MemberProfile.findMemberIndex(listAllMembers(client.fetchEpochs()), member);
+                        selectMember(member, client.fetchEpochs(), MemberProfile::findMemberIndex);
                     }
                 }
                 try (HistoryClient history = new HistoryClient(context, credentials)) {
@@ -125,11 +130,19 @@ public final class ExportCommand implements Runnable {
         } else if (configFile == null && genesisFile != null && !directories.isEmpty()) {
             Genesis genesis = GenesisFile.read(genesisFile);
             if (member != null) {
-                memberIndex = EpochsOption.findMemberIndex(listAllMembers(epochsOption.readEpochs(genesis)), member);
+                selectMember(member, epochsOption.readEpochs(genesis), EpochsOption::findMemberIndex);
             }
             exportEntries(new StoredSource(genesis, directories));
         } else {
             throw new CommandException("expected either --config, or --genesis and a directory");
+        }
+    }
+
+    private void selectMember(String nameOrIndex, EpochChain epochs, ToIntBiFunction<List<Member>, String> finder) {
+        int index = finder.applyAsInt(listAllMembers(epochs), nameOrIndex);
+        memberIndex = index;
+        if (!nameOrIndex.equals(Integer.toString(index))) {
+            firstUnnamedIndex = epochs.getNewest().committee().nextMemberIndex();
         }
     }
 
@@ -147,7 +160,9 @@ public final class ExportCommand implements Runnable {
         long firstPosition = fromTime != null
                 ? source.findPosition(fromTime)
                 : Objects.requireNonNullElseGet(fromPosition, source::findFirstPosition);
-        long lastKnownPosition = toTime != null ? source.findPosition(toTime) : source.findEndPosition();
+        long lastKnownPosition = toTime != null
+                ? source.findPosition(toTime)
+                : toPosition != null ? source.findEndPosition(toPosition) : source.findEndPosition();
         long endPosition = toPosition == null
                 ? lastKnownPosition
                 : MalformedException.checkRange("to", toPosition, 0, lastKnownPosition);
@@ -179,12 +194,20 @@ public final class ExportCommand implements Runnable {
         }
     }
 
+    private boolean isSelected(Entry entry) {
+        if (entry.memberIndex() >= firstUnnamedIndex) {
+            throw new CommandException(
+                    "position=%s belongs to memberIndex=%s, whose name is unknown; give member=%s as an index, or newer --epochs"
+                            .formatted(entry.position(), entry.memberIndex(), member));
+        }
+        return memberIndex == null || entry.memberIndex() == memberIndex;
+    }
+
     private Chunk formatBlock(EntryBlock block, long firstPosition, long endPosition) {
         BlockHeader header = block.checkpoint().header();
         List<Entry> entries = block.entries().stream()
-                .filter(entry -> entry.position() >= firstPosition
-                        && entry.position() < endPosition
-                        && (memberIndex == null || entry.memberIndex() == memberIndex))
+                .filter(entry ->
+                        entry.position() >= firstPosition && entry.position() < endPosition && isSelected(entry))
                 .toList();
         ByteWriter text = new ByteWriter(entries.stream()
                 .mapToInt(entry -> LINE_OVERHEAD_BYTES + entry.payload().getLength() * 4 / 3)

@@ -11,6 +11,11 @@ interface ExportSource {
 
     long findEndPosition();
 
+    /** The end, or any position from sufficientPosition up to it. */
+    default long findEndPosition(long sufficientPosition) {
+        return findEndPosition();
+    }
+
     /** The first position whose block time is not before time. Fails unless the source proves it. */
     long findPosition(Instant time);
 

@@ -1,5 +1,6 @@
 /** An authenticated connection to one validator. */
 import { setMaxListeners } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import * as grpc from "@grpc/grpc-js";
 import { loadSync, type MethodDefinition, type ServiceDefinition } from "@grpc/proto-loader";
@@ -13,8 +14,9 @@ import {
 } from "./block.js";
 import { type Credentials, EntryKind } from "./credentials.js";
 import { type CursorHint, type GatewayCursor, selectCursor, waitForQuorum } from "./cursor.js";
-import { VerificationError, computeHash } from "./encoding.js";
+import { VerificationError } from "./encoding.js";
 import type { Genesis } from "./genesis.js";
+import { EnvelopeOutcome } from "./outcome.js";
 import { fetchCertificate, verifyEndorsement } from "./tls.js";
 
 const PROTO_FILE = fileURLToPath(new URL("../../nauset.proto", import.meta.url));
@@ -22,6 +24,7 @@ const LOADER_OPTIONS = { longs: String, enums: String, defaults: true };
 const SERVICE = loadSync(PROTO_FILE, LOADER_OPTIONS)["nauset.v1.Nauset"] as ServiceDefinition;
 const DEFAULT_TIMEOUT_MILLIS = 30_000;
 const PROBE_TIMEOUT_MILLIS = 10_000;
+const LOOKUP_INTERVAL_MILLIS = 1_000;
 
 interface SubmitResponse {
   results: { error: { code: string; message: string; retryDelayMillis: number } | null }[];
@@ -35,13 +38,6 @@ export class RefusalError extends Error {
     readonly retryDelayMillis: number,
   ) {
     super(`${code}: ${message}`);
-  }
-}
-
-/** A verified receipt shows that a cancellation or another payload has used the sequence number. */
-export class ConflictError extends Error {
-  constructor(readonly receipt: Receipt) {
-    super(`another entry has used sequence=${receipt.sequence}, at position=${receipt.position}`);
   }
 }
 
@@ -105,7 +101,8 @@ export class ValidatorConnection {
 
   /**
    * Submits 1 to 256 payloads as one ordered envelope and returns their verified receipts. After any error but a
-   * ConflictError the outcome is unknown; repeating the call with the same arguments, at any validator, is safe.
+   * ConflictError or RevokedError the outcome is unknown; repeating the call with the same arguments, at any
+   * validator, is safe.
    */
   async submitPayloads(
     cursor: GatewayCursor,
@@ -113,24 +110,28 @@ export class ValidatorConnection {
     timeoutMillis = DEFAULT_TIMEOUT_MILLIS,
   ): Promise<Receipt[]> {
     const envelope = this.credentials.signEnvelope(this.genesis.clusterId, cursor.sequence, payloads);
-    // The caller may reuse its arguments as soon as this call has returned its promise.
-    const payloadDigests = payloads.map((payload) => computeHash("payload", payload));
+    const outcome = new EnvelopeOutcome(cursor, payloads);
+    const abort = new AbortController();
     const options = { deadline: Date.now() + timeoutMillis };
     const { path, requestSerialize, responseDeserialize } = getMethod<SubmitResponse>("Submit");
     const call = this.client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, this.metadata, options);
     const batches = this.openStream<ReceiptBatch>("WatchReceipts", { fromOrdinal: `${cursor.ordinal}` }, options);
     try {
       const refusal = new Promise<never>((_resolve, reject) => {
-        call.on("error", reject).on("data", (response: SubmitResponse) => {
+        // A revoked gateway's stream still has its receipts, and then the proof of the revocation.
+        call.on("error", (error: grpc.ServiceError) => error.code === grpc.status.PERMISSION_DENIED || reject(error));
+        call.on("data", (response: SubmitResponse) => {
           const error = response.results.find((result) => result.error !== null)?.error;
-          if (error) {
+          if (error && error.code !== "REVOKED") {
             reject(new RefusalError(error.code, error.message, error.retryDelayMillis));
           }
         });
       });
       call.write({ envelopes: [envelope] });
-      return await Promise.race([refusal, this.collectReceipts(batches, { ...cursor }, payloadDigests)]);
+      await Promise.race([refusal, this.streamReceipts(batches, outcome), this.lookUpReceipts(outcome, abort.signal)]);
+      return outcome.getReceipts();
     } finally {
+      abort.abort();
       call.cancel();
       batches.cancel();
     }
@@ -143,10 +144,13 @@ export class ValidatorConnection {
   async *readEntries(fromPosition: bigint, timeoutMillis = PROBE_TIMEOUT_MILLIS): AsyncGenerator<Entry> {
     const chunks = this.openStream<EntryChunk>("ReadEntries", { fromPosition: `${fromPosition}` }, {});
     const abort = new AbortController();
+    let progressCount = 0;
     // An idle cluster and a dropped connection both send nothing.
     const probeTimer = setInterval(() => {
+      const countAtStart = progressCount;
       this.callUnary("GetStatus", {}, timeoutMillis, abort.signal).catch((error: grpc.ServiceError) => {
-        if (error.code === grpc.status.DEADLINE_EXCEEDED) {
+        // While entries are verified and consumed, the event loop cannot read the reply.
+        if (error.code === grpc.status.DEADLINE_EXCEEDED && progressCount === countAtStart) {
           chunks.destroy(
             new Error(`validatorIndex=${this.validatorIndex} has not answered within timeoutMillis=${timeoutMillis}`),
           );
@@ -154,7 +158,11 @@ export class ValidatorConnection {
       });
     }, timeoutMillis / 4).unref();
     try {
-      yield* verifyEntries(this.genesis, chunks, fromPosition);
+      for await (const entry of verifyEntries(this.genesis, chunks, fromPosition)) {
+        progressCount++;
+        yield entry;
+        progressCount++;
+      }
       throw new Error("the validator ended the entry stream");
     } finally {
       clearInterval(probeTimer);
@@ -172,27 +180,15 @@ export class ValidatorConnection {
     const reply = await this.callUnary<Reply>("GetGatewayStatus", {}, DEFAULT_TIMEOUT_MILLIS, signal);
     const cursor = { sequence: BigInt(reply.lowestOpenSequence), ordinal: BigInt(reply.nextOrdinal) };
     if (cursor.sequence === 0n) {
-      return { ...cursor, isProven: false };
+      return cursor;
     }
-    const lastSequence = cursor.sequence - 1n;
     try {
-      const batch = await this.callUnary<ReceiptBatch>(
-        "GetReceipt",
-        { sequence: `${lastSequence}` },
-        DEFAULT_TIMEOUT_MILLIS,
-        signal,
-      );
-      const isProven = verifyReceipts(this.genesis, batch).some(
-        (receipt) =>
-          receipt.clientId.equals(this.credentials.clientId) &&
-          receipt.kind < EntryKind.ENROLMENT &&
-          receipt.sequence === lastSequence,
-      );
-      return { ...cursor, isProven };
+      const receipt = await this.requestReceipt(cursor.sequence - 1n, signal);
+      return { ...cursor, provenOrdinal: receipt.ordinal + 1n };
     } catch (error) {
       // This status means PRUNED: the receipt is so old that every honest validator reports at least its number.
       if ((error as grpc.ServiceError).code === grpc.status.OUT_OF_RANGE) {
-        return { ...cursor, isProven: false };
+        return cursor;
       }
       throw error;
     }
@@ -220,33 +216,52 @@ export class ValidatorConnection {
     });
   }
 
-  private async collectReceipts(
-    batches: AsyncIterable<ReceiptBatch>,
-    cursor: GatewayCursor,
-    payloadDigests: Buffer[],
-  ): Promise<Receipt[]> {
-    const receipts = new Map<number, Receipt>();
-    let expectedOrdinal = cursor.ordinal;
+  private async streamReceipts(batches: AsyncIterable<ReceiptBatch>, outcome: EnvelopeOutcome): Promise<void> {
+    let expectedOrdinal = outcome.cursor.ordinal;
     for await (const batch of batches) {
       for (const receipt of verifyReceipts(this.genesis, batch)) {
         if (!receipt.clientId.equals(this.credentials.clientId) || receipt.ordinal !== expectedOrdinal) {
           throw new VerificationError(`position=${receipt.position} is not this gateway's ordinal=${expectedOrdinal}`);
         }
         expectedOrdinal++;
-        const payloadIndex = Number(receipt.sequence - cursor.sequence);
-        const payloadDigest = payloadDigests[payloadIndex];
-        if (payloadDigest === undefined || receipt.kind >= EntryKind.ENROLMENT) {
-          continue;
-        }
-        if (receipt.kind !== EntryKind.INSTRUCTION || !receipt.payloadDigest.equals(payloadDigest)) {
-          throw new ConflictError(receipt);
-        }
-        if (receipts.set(payloadIndex, receipt).size === payloadDigests.length) {
-          return payloadDigests.map((_digest, index) => receipts.get(index)!);
+        outcome.addReceipt(receipt);
+        if (outcome.findOpenSequence() === undefined) {
+          return;
         }
       }
     }
-    throw new Error(`the receipt stream ended before ordinal=${expectedOrdinal}`);
+    throw new RefusalError("REVOKED", `the receipt stream ended before ordinal=${expectedOrdinal}`, 0);
+  }
+
+  /** The stream lacks the receipts below the cursor's ordinal, which an earlier process leaves above a gap. */
+  private async lookUpReceipts(outcome: EnvelopeOutcome, signal: AbortSignal): Promise<void> {
+    await sleep(LOOKUP_INTERVAL_MILLIS, undefined, { signal });
+    for (let sequence = outcome.findOpenSequence(); sequence !== undefined; sequence = outcome.findOpenSequence()) {
+      try {
+        outcome.addReceipt(await this.requestReceipt(sequence, signal));
+      } catch (error) {
+        const { code } = error as grpc.ServiceError;
+        if (code === undefined || code === grpc.status.OUT_OF_RANGE) {
+          throw error;
+        }
+        await sleep(LOOKUP_INTERVAL_MILLIS, undefined, { signal });
+      }
+    }
+  }
+
+  private async requestReceipt(sequence: bigint, signal: AbortSignal): Promise<Receipt> {
+    const request = { sequence: `${sequence}` };
+    const batch = await this.callUnary<ReceiptBatch>("GetReceipt", request, DEFAULT_TIMEOUT_MILLIS, signal);
+    const receipt = verifyReceipts(this.genesis, batch).find(
+      (candidate) =>
+        candidate.clientId.equals(this.credentials.clientId) &&
+        candidate.kind < EntryKind.ENROLMENT &&
+        candidate.sequence === sequence,
+    );
+    if (receipt === undefined) {
+      throw new VerificationError(`the reply lacks this gateway's receipt of sequence=${sequence}`);
+    }
+    return receipt;
   }
 
   private openStream<Reply>(

@@ -6,9 +6,10 @@ export interface GatewayCursor {
   ordinal: bigint;
 }
 
-/** One validator's cursor, and whether a verified receipt shows that the previous sequence number is final. */
+/** One validator's cursor. */
 export interface CursorHint extends GatewayCursor {
-  isProven: boolean;
+  /** The ordinal after that of the verified receipt of the previous sequence number, if the validator has supplied it. */
+  provenOrdinal?: bigint;
 }
 
 /** Resolves with the first n - f results, or rejects with the first error once more than f requests have failed. */
@@ -29,11 +30,14 @@ export function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Resu
 export function selectCursor(hints: CursorHint[], validatorCount: number): GatewayCursor {
   const selectValue = (field: keyof GatewayCursor) =>
     hints.map((hint) => hint[field]).sort((left, right) => Number(right - left))[computeFaultBound(validatorCount)]!;
-  const sequence = hints.reduce(
-    (highest, hint) => (hint.isProven && hint.sequence > highest ? hint.sequence : highest),
-    selectValue("sequence"),
-  );
-  return { sequence, ordinal: selectValue("ordinal") };
+  const cursor = { sequence: selectValue("sequence"), ordinal: selectValue("ordinal") };
+  for (const { sequence, provenOrdinal } of hints) {
+    if (provenOrdinal !== undefined) {
+      cursor.sequence = sequence > cursor.sequence ? sequence : cursor.sequence;
+      cursor.ordinal = provenOrdinal > cursor.ordinal ? provenOrdinal : cursor.ordinal;
+    }
+  }
+  return cursor;
 }
 
 function computeFaultBound(validatorCount: number): number {

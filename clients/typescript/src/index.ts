@@ -6,8 +6,9 @@ export {
   verifyEntries,
   verifyReceipts,
 } from "./block.js";
-export { ConflictError, RefusalError, ValidatorConnection } from "./connection.js";
+export { RefusalError, ValidatorConnection } from "./connection.js";
 export { Credentials, EntryKind } from "./credentials.js";
 export type { GatewayCursor } from "./cursor.js";
 export { VerificationError } from "./encoding.js";
 export { Genesis } from "./genesis.js";
+export { ConflictError, RevokedError } from "./outcome.js";

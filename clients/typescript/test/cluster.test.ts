@@ -1,14 +1,27 @@
-/** Needs a running test cluster, whose directory is in NAUSET_CLUSTER_DIRECTORY. */
+/** Needs a running test cluster, whose directory is in NAUSET_CLUSTER_DIRECTORY, and the command in NAUSET_COMMAND. */
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
 import { type AddressInfo, type Socket, connect, createServer } from "node:net";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
-import type { Client } from "@grpc/grpc-js";
-import { ConflictError, Credentials, Genesis, ValidatorConnection, VerificationError } from "../src/index.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Client, status } from "@grpc/grpc-js";
+import {
+  ConflictError,
+  Credentials,
+  Genesis,
+  RevokedError,
+  ValidatorConnection,
+  VerificationError,
+} from "../src/index.js";
 
 const directory = process.env.NAUSET_CLUSTER_DIRECTORY;
 assert.ok(directory, "NAUSET_CLUSTER_DIRECTORY is not set");
+const command = process.env.NAUSET_COMMAND;
+assert.ok(command, "NAUSET_COMMAND is not set");
 const genesis = Genesis.readFile(join(directory, "genesis.json"));
 const gatewayCredentials = Credentials.readFile("gateway", 0, join(directory, "gateways/0.key"));
 const readerCredentials = Credentials.readFile("reader", 0, join(directory, "reader.key"));
@@ -58,6 +71,72 @@ test("confirms its payment although the caller reuses the arguments at once", OP
   cursor.sequence++;
   payloads.length = 0;
   assert.equal((await second)[0]!.sequence, expectedSequence + 1n);
+});
+
+test("reports each payload of an envelope that overlaps an earlier process's entry", OPTIONS, async (context) => {
+  const gateway = await openConnection(context, gatewayCredentials, 0);
+  const payloads = [Buffer.from("pay A 10"), Buffer.from("pay B 20")];
+  const [earlier] = await gateway.submitPayloads(await gateway.getGatewayCursor(), [payloads[0]!]);
+  // As for a number above a gap, the receipt precedes the cursor's ordinal.
+  const cursor = { sequence: earlier!.sequence, ordinal: earlier!.ordinal + 1n };
+  await assert.rejects(gateway.submitPayloads(cursor, payloads), (error) => {
+    assert.ok(error instanceof ConflictError, String(error));
+    assert.deepEqual(error.receipt, earlier);
+    assert.deepEqual(
+      error.payloadReceipts.map((receipt) => receipt?.ordinal),
+      [undefined, cursor.ordinal],
+    );
+    return true;
+  });
+});
+
+test("learns the outcome of each payload after its revocation", OPTIONS, async (context) => {
+  const clientDirectory = mkdtempSync(join(tmpdir(), "nauset-client-"));
+  context.after(() => rmSync(clientDirectory, { recursive: true }));
+  const clientOptions = ["--role=gateway", "--member=0", `--genesis=${join(directory, "genesis.json")}`];
+  execFileSync(command, ["client", "init", `--dir=${clientDirectory}`, ...clientOptions]);
+  const memberOptions = [
+    `--config=${join(directory, "members/0/member.toml")}`,
+    join(clientDirectory, "identity.json"),
+  ];
+  execFileSync(command, ["member", "enrol", ...memberOptions]);
+  const credentials = Credentials.readFile("gateway", 0, join(clientDirectory, "gateway.key"));
+  const gateway = await openConnection(context, credentials, 0);
+  const cursor = { sequence: 0n, ordinal: 1n };
+  const payloads = [Buffer.from("pay A 10"), Buffer.from("pay B 20")];
+  const receipts = await gateway.submitPayloads(cursor, payloads.slice(0, 1));
+  execFileSync(command, ["member", "revoke", ...memberOptions]);
+
+  assert.deepEqual(await gateway.submitPayloads(cursor, payloads.slice(0, 1)), receipts);
+  await assert.rejects(gateway.submitPayloads(cursor, payloads), (error) => {
+    assert.ok(error instanceof RevokedError, String(error));
+    assert.deepEqual(error.payloadReceipts, [receipts[0], undefined]);
+    return true;
+  });
+});
+
+test("keeps reading after a consumer has blocked the event loop beyond a probe's timeout", OPTIONS, async (context) => {
+  const gateway = await openConnection(context, gatewayCredentials, 0);
+  const cursor = await gateway.getGatewayCursor();
+  const [first] = await gateway.submitPayloads(cursor, [Buffer.from("pay A 10")]);
+  const reader = await openConnection(context, readerCredentials, 0);
+  const { client } = reader as unknown as { client: Client };
+  const probeCallbacks: ((error: unknown) => void)[] = [];
+  context.mock.method(client, "makeUnaryRequest", (...parameters: unknown[]) => {
+    probeCallbacks.push(parameters.pop() as (error: unknown) => void);
+    return { cancel() {} };
+  });
+  const entries = reader.readEntries(first!.position, 40);
+  await entries.next();
+  while (probeCallbacks.length === 0) {
+    await sleep(10);
+  }
+  const secondEntry = entries.next();
+  // The expired timer runs before the reply is read.
+  probeCallbacks[0]!({ code: status.DEADLINE_EXCEEDED });
+  const [second] = await gateway.submitPayloads({ ...cursor, sequence: cursor.sequence + 1n }, [Buffer.from("pay B")]);
+  assert.equal((await secondEntry).value.position, second!.position);
+  await entries.return(undefined);
 });
 
 test("reports a refused envelope and an unenrolled key", OPTIONS, async (context) => {

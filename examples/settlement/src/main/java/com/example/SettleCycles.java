@@ -24,18 +24,25 @@ import org.nauset.protocol.envelope.EntryKind;
 /**
  * Arguments: READER_CONFIG DATABASE_FILE CYCLE_SECONDS. Nets the members' balances per cycle of block time, waits until the
  * current cycle has closed, and prints the closed cycles. The balances and the next position change in one transaction, so
- * each entry counts once however often the program crashes. Use one CYCLE_SECONDS per database.
+ * each entry counts once however often the program crashes, and a run fails once another has overtaken it. A database belongs
+ * to one cluster and one CYCLE_SECONDS.
  */
 public final class SettleCycles {
     private final Connection database;
     private final long cycleMillis;
 
-    private SettleCycles(Connection database, long cycleMillis) throws SQLException {
+    private SettleCycles(Connection database, long clusterWord, long cycleMillis) throws SQLException {
         this.database = database;
         this.cycleMillis = cycleMillis;
         database.setAutoCommit(false);
         updateRows("CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS next_position");
         updateRows("CREATE TABLE IF NOT EXISTS balances (cycle_end, member, cents, PRIMARY KEY (cycle_end, member))");
+        updateRows("CREATE TABLE IF NOT EXISTS settings (cluster, cycle_millis)");
+        updateRows("INSERT INTO settings SELECT ?, ? WHERE NOT EXISTS (SELECT * FROM settings)", clusterWord, cycleMillis);
+        String match = "UPDATE settings SET cluster = cluster WHERE cluster = ? AND cycle_millis = ?";
+        if (updateRows(match, clusterWord, cycleMillis) == 0) {
+            throw new IllegalArgumentException("the database belongs to another cluster or another CYCLE_SECONDS");
+        }
         database.commit();
     }
 
@@ -44,7 +51,8 @@ public final class SettleCycles {
         Credentials credentials = config.readCredentials(CallerRole.READER);
         try (ClientContext context = ClientContext.open(config);
                 Connection database = DriverManager.getConnection("jdbc:sqlite:" + arguments[1])) {
-            SettleCycles settlement = new SettleCycles(database, 1000 * Long.parseLong(arguments[2]));
+            long clusterWord = context.getSigningContext().clusterId().word0();
+            SettleCycles settlement = new SettleCycles(database, clusterWord, 1000 * Long.parseLong(arguments[2]));
             long cutOffMillis = settlement.computeCycleEnd(System.currentTimeMillis());
             try (EntryReader reader = EntryReader.open(context, credentials, settlement.readNextPosition())) {
                 // The watermark proves that no entry of the cycle is outstanding, also if nobody pays after it.
@@ -60,6 +68,11 @@ public final class SettleCycles {
     }
 
     private void applyBlock(EntryBlock block) throws SQLException {
+        BlockHeader header = block.checkpoint().header();
+        String advance = "UPDATE progress SET next_position = ? WHERE next_position = ?";
+        if (updateRows(advance, header.getEndPosition(), header.firstPosition()) == 0) {
+            throw new IllegalStateException("another run has applied position=" + header.firstPosition());
+        }
         Map<Integer, Long> centsByMember = new HashMap<>();
         for (Entry entry : block.entries()) {
             // Any member can order any bytes, so every reader must skip the same invalid payloads.
@@ -71,7 +84,6 @@ public final class SettleCycles {
                 });
             }
         }
-        BlockHeader header = block.checkpoint().header();
         for (Map.Entry<Integer, Long> change : centsByMember.entrySet()) {
             updateRows(
                     "INSERT INTO balances VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET cents = cents + excluded.cents",
@@ -79,7 +91,6 @@ public final class SettleCycles {
                     change.getKey(),
                     change.getValue());
         }
-        updateRows("UPDATE progress SET next_position = ?", header.getEndPosition());
         database.commit();
     }
 
@@ -105,12 +116,12 @@ public final class SettleCycles {
         }
     }
 
-    private void updateRows(String sql, long... parameters) throws SQLException {
+    private int updateRows(String sql, long... parameters) throws SQLException {
         try (PreparedStatement statement = database.prepareStatement(sql)) {
             for (int index = 0; index < parameters.length; index++) {
                 statement.setLong(index + 1, parameters[index]);
             }
-            statement.executeUpdate();
+            return statement.executeUpdate();
         }
     }
 }

@@ -39,6 +39,8 @@ class StorageCheck(ClientCheck):
         for validator_index, setting in ((ARCHIVING_VALIDATOR, ARCHIVE_SETTING), (PRUNING_VALIDATOR, "")):
             config_file = self.get_validator_directory(validator_index) / "validator.toml"
             config_file.write_text(RETENTION_SETTING + setting + config_file.read_text())
+            if setting:
+                run_checked("validator", "init-archive", "--config", config_file)
 
     def get_status(self, validator_index):
         result = run_nauset("status", "--config", self.directory / "reader.toml", "--validator", validator_index)

@@ -6,8 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.LocalDisk;
+import org.nauset.storage.file.FileKind;
 import org.nauset.validator.config.ValidatorConfig;
 
 class InitArchiveTest {
@@ -16,13 +19,8 @@ class InitArchiveTest {
 
     @Test
     void firstStartWaitsForTheInitializedVolume() throws Exception {
-        Path cluster = directory.resolve("cluster");
-        CommandResult.runCommand(directory, "", "cluster", "init", "--dir", cluster, "--validators=4", "--gateways=1")
-                .assertSuccess();
-        Path configFile = cluster.resolve("validators/0/validator.toml");
-        Files.writeString(configFile, "archive_directory = \"archive\"\n" + Files.readString(configFile));
-        CommandResult.runCommand(directory, "", "validator", "init-archive", "--config", configFile)
-                .assertSuccess();
+        Path configFile = writeCluster();
+        runCommand(configFile, "init-archive").assertSuccess();
         Path archiveDirectory = configFile.resolveSibling("archive");
         Path unmountedVolume = Files.move(archiveDirectory, directory.resolve("volume"));
         ValidatorConfig config = ValidatorConfig.read(configFile);
@@ -40,5 +38,43 @@ class InitArchiveTest {
             assertThat(fixture.getStore().getHistoryStatus().archive().problem())
                     .isNull();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"initialized", "restored", "lost"})
+    void initializesNoMountPointOfAnEarlierArchive(String pastEvent) throws Exception {
+        Path configFile = writeCluster();
+        Path archiveDirectory = configFile.resolveSibling("archive");
+        switch (pastEvent) {
+            case "initialized" -> {
+                runCommand(configFile, "init-archive").assertSuccess();
+                runCommand(configFile, "init-archive").assertSuccess();
+                Files.move(archiveDirectory, directory.resolve("volume"));
+            }
+            case "restored" -> runCommand(configFile, "mark-recovering").assertSuccess();
+            default -> Files.move(configFile.resolveSibling("data"), directory.resolve("volume"));
+        }
+        Files.createDirectory(archiveDirectory);
+
+        runCommand(configFile, "init-archive").assertFailure("Mount its volume", "--new-volume");
+        assertThat(archiveDirectory).isEmptyDirectory();
+
+        CommandResult.runCommand(directory, "", "validator", "init-archive", "--new-volume", "--config", configFile)
+                .assertSuccess();
+        assertThat(archiveDirectory.resolve(FileKind.ARCHIVE_MARKER.formatName(0)))
+                .exists();
+    }
+
+    private CommandResult runCommand(Path configFile, String name) throws Exception {
+        return CommandResult.runCommand(directory, "", "validator", name, "--config", configFile);
+    }
+
+    private Path writeCluster() throws Exception {
+        Path cluster = directory.resolve("cluster");
+        CommandResult.runCommand(directory, "", "cluster", "init", "--dir", cluster, "--validators=4", "--gateways=1")
+                .assertSuccess();
+        Path configFile = cluster.resolve("validators/0/validator.toml");
+        Files.writeString(configFile, "archive_directory = \"archive\"\n" + Files.readString(configFile));
+        return configFile;
     }
 }

@@ -49,10 +49,23 @@ class RecoveryMarkTest {
     }
 
     @Test
+    void changesNeitherAMissingDirectoryNorAnEmptyMountPoint() throws Exception {
+        Files.move(layout.getDataDirectory(0), directory.resolve("volume"));
+        runCommand("mark-recovering").assertFailure("does not exist");
+        runCommand("unmark-recovering").assertFailure("does not exist");
+        assertThat(layout.getDataDirectory(0)).doesNotExist();
+
+        Files.createDirectory(layout.getDataDirectory(0));
+        runCommand("mark-recovering").assertFailure("does not exist");
+        runCommand("unmark-recovering").assertFailure("does not exist");
+        assertThat(layout.getDataDirectory(0)).isEmptyDirectory();
+    }
+
+    @Test
     void markStaysOnADirectoryWithoutASigningRecord() throws Exception {
         Files.move(layout.getDataDirectory(0), directory.resolve("lost"));
+        assertThat(readSigningRecord()).isNull();
 
-        runCommand("unmark-recovering").assertFailure("does not exist");
         runCommand("mark-recovering").assertSuccess();
         runCommand("unmark-recovering").assertFailure("must recover from its peers");
     }

@@ -100,6 +100,27 @@ class StoredArchiveTest {
     }
 
     @Test
+    void deletesAReleasedSegmentOnlyAfterItsConversion() throws Exception {
+        Path lastSegment = listFormat1Files().getLast();
+        Path releasedSegment = Files.move(lastSegment, dataDirectory.resolve(lastSegment.getFileName()));
+        Path volume = Files.move(archiveDirectory, directory.resolve("volume"));
+        StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0)
+                .withRetention(1, new LocalDisk(archiveDirectory));
+        try (TestStore fixture = new TestStore(new LocalDisk(dataDirectory), settings)) {
+            fixture.getStore().setFloor(1, Long.MAX_VALUE);
+            fixture.advanceTime(2000);
+            assertThat(releasedSegment).exists();
+
+            Files.move(volume, archiveDirectory);
+            fixture.advanceTime(3000);
+            assertThat(releasedSegment).doesNotExist();
+        }
+        CommandResult.runCommand(directory, "", "audit", "verify", "--genesis", GENESIS_FILE, dataDirectory)
+                .assertSuccess();
+        assertAuditMatchesTheRelease();
+    }
+
+    @Test
     void keepsAndConvertsEveryBlockDespiteAnOutageOfReads() throws Exception {
         AtomicBoolean areReadsFailing = new AtomicBoolean(true);
         Disk archiveDisk = new ForwardingDisk(new LocalDisk(archiveDirectory)) {

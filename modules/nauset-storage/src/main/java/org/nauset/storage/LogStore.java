@@ -153,22 +153,6 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         }
     }
 
-    /**
-     * Makes every later start on dataDisk wait for the initialized archive, instead of creating one in its mount point. A
-     * directory without a log does so anyway, and stays as it is.
-     */
-    public static void requireInitializedArchive(Disk dataDisk, StoreSettings settings) {
-        try {
-            LogDirectory directory = LogDirectory.readEnds(dataDisk, settings.genesis(), settings.validatorIndex());
-            if (!directory.getSegments().isEmpty()) {
-                directory.writeArchiveFlag();
-            }
-        } catch (IOException exception) {
-            throw new StorageException(
-                    "cannot record the archive in data_directory=" + dataDisk + ": " + exception, exception);
-        }
-    }
-
     @Override
     public void selectEpoch(Committee committee) {
         rules = new EpochRules(committee.epoch(), committee.protocolVersion(), committee.parameters());
@@ -272,6 +256,10 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         advanceReachedHeight(height);
         if (!isReproducible) {
             appendState();
+            // Retention can remove the blocks below the gap only if their segment holds no later ones.
+            if (segmentBlockCount > 0) {
+                rollLocation = log.getEndLocation();
+            }
         }
     }
 
@@ -312,7 +300,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
                 || history.getProgress().needsRecord(state.progress())) {
             appendState();
         }
-        history.startSteps(nowMillis, isFull());
+        history.startSteps(nowMillis, isFull(), diskSpace.getFreeBytes());
     }
 
     @Override

@@ -12,7 +12,8 @@ class ArchiveCheckRateTest extends StoreTestBase {
 
     @Test
     void spreadsChecksOverTicks() {
-        openStoreAboveLimit(MIB);
+        // Half of this excess per second is below the lowest rate.
+        openStoreAboveLimit(60 * MIB);
 
         LongSummaryStatistics tickBytes = measureReadBytesPerTick(20);
 

@@ -3,6 +3,7 @@ package org.nauset.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
+import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.StoreFiles;
 
 class ArchiveTest extends StoreTestBase {
@@ -101,18 +103,6 @@ class ArchiveTest extends StoreTestBase {
         fixture.runRounds(401, 420);
         assertThat(getArchiveStatus().integrity().damagedBlockCount()).isZero();
         fixture.assertStored(1, 420);
-    }
-
-    @Test
-    void createsTheArchiveOfAnIntactLogThatHasNeverHadOne() {
-        openStore(TestStore.SETTINGS);
-        fixture.runRounds(1, 100);
-
-        openStore(TestStore.SETTINGS.withRetention(1, archiveDisk));
-        fixture.runRounds(101, 250);
-
-        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(100);
-        fixture.assertStored(1, 250);
     }
 
     @Test
@@ -224,6 +214,91 @@ class ArchiveTest extends StoreTestBase {
         assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(100);
         assertThat(getArchiveStatus().integrity().repairedBlockCount()).isEqualTo(11);
         fixture.assertStored(1, 300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksACopyAgainIfRetentionHasPausedSinceItsCheck(boolean isFileDeleted) throws IOException {
+        openStore(initializeArchive(600_000));
+        long height = 0;
+        while (fixture.getArchive().getLogHeights().getFirst() <= 1) {
+            height++;
+            fixture.runRounds(height, height);
+        }
+        fixture.advanceTime(1000);
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isLessThan(20);
+        if (isFileDeleted) {
+            Files.delete(archiveDisk.directory.resolve(THIRD_FILE));
+        } else {
+            archiveDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+        }
+        fixture.advanceTime(6000);
+        fixture.runRounds(height + 1, height + 60);
+
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(30);
+        fixture.assertStored(1, height + 60);
+    }
+
+    @Test
+    void servesFilesThatAreAddedBelowTheFirstConfiguredHeight() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 200);
+        TestDisk copy = archiveDisk;
+        archiveDisk = createDisk("new-archive");
+        openStore(initializeArchive(1).withArchiveFirstHeight(150));
+        fixture.runRounds(201, 400);
+        fixture.ledger.assertAbsent(fixture.getArchive(), 25);
+
+        copy.copyFilesTo(archiveDisk, ".blocks");
+        fixture.advanceTime(10_100);
+        assertThat(fixture.getArchive().getFirstRetainedHeight()).isEqualTo(1);
+        fixture.assertStored(1, 400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {StoreFiles.HEADER_BYTES + 1, Integer.MAX_VALUE})
+    void replacesAFileWithAnUnreadableHeader(int unreadableBytes) throws IOException {
+        openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 60);
+        Path file = archiveDisk.directory.resolve(THIRD_FILE);
+        Path original = Files.createLink(directory.resolve("original"), file);
+        archiveDisk.readFault =
+                (name, offset, _) -> name.equals(THIRD_FILE) && offset < unreadableBytes && isSameFile(file, original);
+        fixture.advanceTime(2 * SCRUB_MILLIS);
+        fixture.runRounds(61, 100);
+
+        assertThat(isSameFile(file, original)).isFalse();
+        assertThat(getArchiveStatus().problem()).isNull();
+        assertReadableOffline(99, archiveDisk);
+    }
+
+    @Test
+    void archivesNewBlocksWhileAnOlderFileCannotBeReplaced() throws IOException {
+        openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 60);
+        fixture.close();
+        Files.delete(archiveDisk.directory.resolve(THIRD_FILE));
+        Files.delete(archiveDisk.directory.resolve(THIRD_FILE.replace("blocks", "index")));
+        Files.createDirectories(archiveDisk.directory.resolve(THIRD_FILE).resolve("obstacle"));
+        fixture.openStore();
+        fixture.runRounds(61, 200);
+
+        assertThat(archiveDisk.listNames(".blocks")).hasSizeGreaterThan(17);
+    }
+
+    @Test
+    void servesAndFillsTheArchiveDespiteAnUnreadableSegmentHeader() throws IOException {
+        StoreSettings settings = initializeArchive(StoreSettings.UNLIMITED_RETENTION);
+        openStore(settings);
+        fixture.runRounds(1, 200);
+        String oldestSegment = dataDisk.listNames(".log").getFirst();
+        dataDisk.readFault = (name, offset, _) -> name.equals(oldestSegment) && offset < DiskFile.SECTOR_BYTES;
+        openStore(settings);
+        fixture.runRounds(201, 250);
+
+        assertThat(getArchiveStatus().problem()).isNull();
+        assertReadableOffline(249, archiveDisk);
+        fixture.assertStored(1, 250);
     }
 
     @Test
@@ -388,5 +463,13 @@ class ArchiveTest extends StoreTestBase {
     private void mountArchive(Path volume) throws IOException {
         Files.delete(archiveDisk.directory);
         Files.move(volume, archiveDisk.directory);
+    }
+
+    private static boolean isSameFile(Path first, Path second) {
+        try {
+            return Files.isSameFile(first, second);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 }

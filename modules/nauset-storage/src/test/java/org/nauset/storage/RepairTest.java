@@ -200,6 +200,52 @@ class RepairTest extends StoreTestBase {
         fixture.assertStored(1, 300);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void fetchesEveryUnreadableBlockOfALongHistory(int heightStep) {
+        int blockCount = 4200 * heightStep;
+        fixture = new TestStore(dataDisk, TestStore.SETTINGS.withSegmentBytes(1 << 20), new TestLedger(1, 20, 0, 40));
+        LongStream.rangeClosed(1, blockCount)
+                .forEach(height -> fixture.getStore().appendFetchedBlock(fixture.ledger.getBlock(height)));
+        fixture.syncStore();
+        dataDisk.readFault = (name, _, _) -> name.endsWith(".log");
+        LongRanges heights =
+                LongRanges.ofValues(LongStream.rangeClosed(1, blockCount).filter(height -> height % heightStep == 0));
+        heights.forEach(
+                height -> assertThat(fixture.getArchive().readBlock(height)).isNull());
+
+        assertThat(heights.subtract(getGaps().missingHeights())).isEqualTo(LongRanges.EMPTY);
+    }
+
+    @Test
+    void startsFromAnOlderSnapshotIfTheNewestIsUnreadable() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 160);
+        String newestName = dataDisk.listNames(".snapshot").getLast();
+        dataDisk.readFault = (name, offset, _) -> name.equals(newestName) && offset > 0;
+        fixture.restartStore();
+
+        assertThat(fixture.getArchive().readNewestSnapshot().getHeight()).isEqualTo(100);
+        assertThat(fixture.getStore().getSafetyRecords()).containsKey("signing");
+        assertThat(dataDisk.listNames(".snapshot")).contains(newestName);
+        fixture.assertStored(1, 160);
+    }
+
+    @Test
+    void keepsTheSigningRecordWhileAnInstalledSnapshotIsUnreadable() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 60);
+        fixture.installSnapshot(130);
+        fixture.runRounds(131, 135);
+        String newestName = dataDisk.listNames(".snapshot").getLast();
+        dataDisk.readFault = (name, _, _) -> name.equals(newestName);
+        assertThatThrownBy(fixture::restartStore).hasRootCauseMessage("Input/output error");
+
+        dataDisk.readFault = TestDisk.NO_READ_FAULT;
+        fixture.openStore();
+        assertThat(fixture.getStore().getSafetyRecords()).containsKey("signing");
+    }
+
     @Test
     void fetchesOnlyTheBlocksOfADeletedSegment() throws IOException {
         openStore(TestStore.SETTINGS);

@@ -136,6 +136,31 @@ class RetentionTest extends StoreTestBase {
     }
 
     @Test
+    void endsABackfillAtTheLimitAlthoughTheOpenSegmentHasOlderBlocks() {
+        openStore(TestStore.SETTINGS.withRetention(RETENTION_BYTES, null).withSegmentBytes(128 << 20));
+        fixture.runRounds(1, 10);
+        fixture.installSnapshot(2000);
+        fixture.runRounds(2001, 2002);
+        fixture.backfillGaps();
+        fixture.advanceTime(300);
+
+        assertThat(fixture.getStore().getUsedBytes()).isLessThan(RETENTION_BYTES + 100_000);
+        fixture.assertStored(fixture.getArchive().getFirstRetainedHeight(), 2002);
+    }
+
+    @Test
+    void pausesABackfillBeforeTheDiskIsFull() {
+        replaceDataDisk(TestStore.SETTINGS, 200);
+        dataDisk.freeBytes = StoreSettings.DEFAULT_MIN_FREE_DISK_BYTES - 1;
+        fixture.advanceTime(200);
+        assertThat(getGaps().logHeights()).isEqualTo(LongRanges.EMPTY);
+
+        dataDisk.freeBytes = StoreSettings.DEFAULT_MIN_FREE_DISK_BYTES;
+        fixture.advanceTime(200);
+        assertThat(getGaps().logHeights()).isEqualTo(LongRanges.of(1, 200));
+    }
+
+    @Test
     void deletesNoFileThatAnOperatorHasMovedBack() throws IOException {
         openStore(initializeArchive(1));
         fixture.runRounds(1, 60);

@@ -1,6 +1,7 @@
 package org.nauset.cli.validator;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.LocalDisk;
+import org.nauset.storage.file.LogDirectory;
 
 /** Durable changes to the data directory of a validator that is not running. */
 public final class OfflineStore {
@@ -27,6 +29,7 @@ public final class OfflineStore {
     }
 
     static void markRecovering(Path dataDirectory, Genesis genesis, int validatorIndex) {
+        checkLogExists(dataDirectory, genesis, validatorIndex);
         try {
             updateStore(dataDirectory, genesis, validatorIndex, SigningState::markRecovering);
         } catch (CommandException | StorageException exception) {
@@ -39,9 +42,7 @@ public final class OfflineStore {
     }
 
     static void removeMark(Path dataDirectory, Genesis genesis, int validatorIndex) {
-        if (!Files.isDirectory(dataDirectory)) {
-            throw new CommandException(dataDirectory + ": the data directory does not exist");
-        }
+        checkLogExists(dataDirectory, genesis, validatorIndex);
         updateStore(dataDirectory, genesis, validatorIndex, store -> {
             if (!SigningState.removeMark(store)) {
                 throw new CommandException(
@@ -60,6 +61,21 @@ public final class OfflineStore {
         try (LogStore store = LogStore.open(
                 new LocalDisk(dataDirectory), StoreSettings.createDefaults(genesis, validatorIndex), executors)) {
             update.accept(store);
+        }
+    }
+
+    /** Opening the store would create one, which the volume hides when it is mounted. */
+    private static void checkLogExists(Path dataDirectory, Genesis genesis, int validatorIndex) {
+        try {
+            if (LogDirectory.readEnds(new LocalDisk(dataDirectory), genesis, validatorIndex)
+                    .getSegments()
+                    .isEmpty()) {
+                throw new CommandException(
+                        dataDirectory
+                                + ": the log does not exist, and nothing was changed. Mount or restore the data directory and repeat this command. A validator that starts without data recovers without a mark");
+            }
+        } catch (IOException exception) {
+            throw new CommandException(dataDirectory + ": cannot list the data directory: " + exception, exception);
         }
     }
 }

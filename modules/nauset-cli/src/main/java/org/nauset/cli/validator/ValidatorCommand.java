@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.protocol.tls.TlsIdentity;
-import org.nauset.storage.LogStore;
+import org.nauset.storage.ArchiveSetup;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.config.ValidatorConfig;
@@ -45,14 +45,19 @@ public final class ValidatorCommand {
     }
 
     @Command(name = "init-archive", description = "Marks archive_directory as the archive. Its volume must be mounted.")
-    void initializeArchive(@Mixin ConfigOption configOption) {
+    void initializeArchive(
+            @Mixin ConfigOption configOption,
+            @Option(
+                            names = "--new-volume",
+                            description =
+                                    "Confirms that the validator's earlier archive, if any, is lost and not merely unmounted.")
+                    boolean isNewVolume) {
         ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
         if (config.storage().archiveDirectory() == null) {
             throw new CommandException(configOption.getFile() + ": archive_directory is not set");
         }
         StoreSettings settings = config.storage().createSettings(config.genesis(), config.validatorIndex());
-        LogStore.requireInitializedArchive(new LocalDisk(config.storage().dataDirectory()), settings);
-        LogStore.initializeArchive(settings);
+        ArchiveSetup.initializeArchive(new LocalDisk(config.storage().dataDirectory()), settings, isNewVolume);
         System.err.println("Marked " + config.storage().archiveDirectory() + " as the archive.");
     }
 

@@ -117,6 +117,14 @@ public final class SigningState {
         return state.getMode() != Mode.RECOVERING;
     }
 
+    /** False if the stored record is missing, or shows that its disk has been marked or has not finished a recovery. */
+    @SuppressWarnings("EnumOrdinal")
+    public static boolean isOriginalRecord(@Nullable Bytes encoded) {
+        return encoded != null
+                && encoded.getLength() > 0
+                && new ByteReader(encoded).readUnsignedByte() == Mode.SIGNING.ordinal();
+    }
+
     /** No unit of an earlier epoch may be signed. */
     public int getEpoch() {
         return content.epoch();

@@ -9,6 +9,8 @@ import java.util.Map;
 import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.storage.LogStore;
+import org.nauset.validator.config.ValidatorConfig;
 
 /** Writes the keys and validator.toml of a validator of the genesis, or of an added one. */
 final class ValidatorFiles {
@@ -43,6 +45,10 @@ final class ValidatorFiles {
                     keys.getValidatorSeed(validatorIndex, 0),
                     listenAddresses.metricsAddress(),
                     settings);
+        }
+        if (settings.containsKey("archive_directory")) {
+            ValidatorConfig config = ValidatorConfig.read(layout.getValidatorConfigFile(validatorIndex));
+            LogStore.initializeArchive(config.storage().createSettings(config.genesis(), validatorIndex));
         }
     }
 }

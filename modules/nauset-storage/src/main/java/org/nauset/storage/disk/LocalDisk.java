@@ -59,17 +59,19 @@ public final class LocalDisk implements Disk {
     @Override
     public void renameFile(String sourceName, String targetName) throws IOException {
         createSubdirectories(targetName);
-        Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException missingSource) {
+            // The volume may have been detached, and the subdirectory created in its mount point.
+            deleteSubdirectoryIfEmpty(targetName);
+            throw missingSource;
+        }
     }
 
     @Override
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(directory.resolve(name));
-        String subdirectory = getSubdirectory(name);
-        if (!subdirectory.equals(ROOT)) {
-            // This fails, as intended, while the subdirectory has another file.
-            var _ = directory.resolve(subdirectory).toFile().delete();
-        }
+        deleteSubdirectoryIfEmpty(name);
     }
 
     @Override
@@ -104,8 +106,12 @@ public final class LocalDisk implements Disk {
         try {
             FileChannel channel = openLockedChannel();
             return () -> {
-                channel.close();
-                LOCKED_DIRECTORIES.remove(realPath);
+                // The descriptor is released even if closing it fails, as on a network volume that has lost its server.
+                try {
+                    channel.close();
+                } finally {
+                    LOCKED_DIRECTORIES.remove(realPath);
+                }
             };
         } catch (IOException exception) {
             LOCKED_DIRECTORIES.remove(realPath);
@@ -120,12 +126,16 @@ public final class LocalDisk implements Disk {
 
     private FileChannel openLockedChannel() throws IOException {
         FileChannel channel = openWritableChannel(LOCK_FILE_NAME);
-        if (channel.tryLock() == null) {
+        try {
+            if (channel.tryLock() == null) {
+                throw new IOException(
+                        "directory=" + directory + " is locked by another process; stop the validator that uses it");
+            }
+            return channel;
+        } catch (IOException exception) {
             channel.close();
-            throw new IOException(
-                    "directory=" + directory + " is locked by another process; stop the validator that uses it");
+            throw exception;
         }
-        return channel;
     }
 
     private FileChannel openWritableChannel(String name) throws IOException {
@@ -137,6 +147,14 @@ public final class LocalDisk implements Disk {
     private void createSubdirectories(String name) throws IOException {
         if (!getSubdirectory(name).equals(ROOT) && Files.isDirectory(directory)) {
             createDirectoryDurably(directory.resolve(getSubdirectory(name)));
+        }
+    }
+
+    private void deleteSubdirectoryIfEmpty(String name) {
+        String subdirectory = getSubdirectory(name);
+        if (!subdirectory.equals(ROOT)) {
+            // This fails, as intended, while the subdirectory has another file.
+            var _ = directory.resolve(subdirectory).toFile().delete();
         }
     }
 

@@ -60,6 +60,22 @@ public record LogDirectory(StoreFiles files, FileListing listing) {
         return files.getDisk().hasFile(ARCHIVE_FLAG_NAME);
     }
 
+    /** For an archive directory: true if release 0.1.0, which writes no marker, has copied or begun to copy a segment to it. */
+    public boolean hasFormat1Archive() {
+        return !getSegments().isEmpty()
+                || listing.temporaryNames().stream().anyMatch(name -> name.contains(FileKind.SEGMENT.getSuffix()));
+    }
+
+    /** The segments before the first one that has a readable header of a later format. */
+    public LongRanges findFormat1Segments() throws IOException {
+        for (long number : getSegments()) {
+            if (files.readSegmentVersion(number) > 1) {
+                return getSegments().intersect(LongRanges.of(0, number - 1));
+            }
+        }
+        return getSegments();
+    }
+
     public LongRanges getSegments() {
         return listing.getNumbers(FileKind.SEGMENT);
     }

@@ -2,6 +2,7 @@ package org.nauset.storage.file;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Genesis;
@@ -97,7 +98,7 @@ public final class StoreFiles {
     }
 
     /**
-     * A damaged header is ignored, because every other record has its own checksum.
+     * A damaged or unreadable header is ignored, because every other record has its own checksum.
      *
      * @throws DamageException if the file is missing
      * @throws IOException if the header names another format, cluster or validator
@@ -110,7 +111,7 @@ public final class StoreFiles {
             throw new DamageException(kind, number, "the file is missing");
         }
         try {
-            StoredRecord header = file.findRecord(0);
+            StoredRecord header = findHeader(file);
             if (header != null) {
                 checkHeader(kind.formatName(number), new ByteReader(header.getBody()));
             }
@@ -121,11 +122,13 @@ public final class StoreFiles {
         }
     }
 
-    /** False if the segment is of format 1, or its header is damaged. */
-    public boolean hasCurrentFormat(long segment) throws IOException {
+    /** The format version of a segment, or 0 if it is missing or its header is damaged or unreadable. */
+    public int readSegmentVersion(long segment) throws IOException {
         try (RecordFile file = openFile(FileKind.SEGMENT, segment)) {
-            StoredRecord header = file.findRecord(0);
-            return header != null && header.getBody().toByteBuffer().getInt(Integer.BYTES) == FORMAT_VERSION;
+            StoredRecord header = findHeader(file);
+            return header == null ? 0 : header.getBody().toByteBuffer().getInt(Integer.BYTES);
+        } catch (DamageException missingFile) {
+            return 0;
         }
     }
 
@@ -200,6 +203,14 @@ public final class StoreFiles {
                         ? Disk.ROOT
                         : FileListing.formatSubdirectory(number / FileListing.NUMBERS_PER_SUBDIRECTORY);
         };
+    }
+
+    private static @Nullable StoredRecord findHeader(RecordFile file) {
+        try {
+            return file.findRecord(0);
+        } catch (IOException readError) {
+            return null;
+        }
     }
 
     private void checkHeader(String name, ByteReader header) throws IOException {

@@ -4,14 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
-import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.storage.StoreSettings;
-import org.nauset.storage.file.DamageException;
+import org.nauset.storage.disk.MountedDisk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.StoreFiles;
@@ -29,28 +27,23 @@ import org.slf4j.LoggerFactory;
 public final class Archive {
     /** @param lock the directory's lock */
     private record Mount(
-            Closeable lock, BlockFiles files, ArchiveSupply supply, BlockFiller filler, BlockTiers timedTiers) {}
+            Closeable lock,
+            BlockFiles files,
+            ArchiveSupply supply,
+            BlockFiller filler,
+            ReleaseCheck releaseCheck,
+            BlockTiers timedTiers) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Archive.class);
 
-    /** Checks blocks this far ahead of retention, so that it rarely waits. */
-    private static final int CHECK_AHEAD_BLOCK_COUNT = 256;
-
-    private static final int MAX_CHECKS_PER_STEP = 32;
-
-    /** The lowest rate of the checks before retention: twice the growth of the log under the standard load. */
-    private static final long MIN_CHECK_BYTES_PER_SECOND = 32L << 20;
-
-    /** The rate rises to cover the bytes above retention_bytes in this time, so retention keeps up with any load. */
-    private static final long EXCESS_CHECK_SECONDS = 2;
-
     private final HistoryContext context;
+    private final MountedDisk disk;
     private final StoreFiles files;
     private final DataBlocks data;
     private final LongRanges requiredHeights;
     private final IntegrityTracker integrity;
     private final Scrubber scrubber;
-    private final TokenBucket checkRateLimiter;
+
     private final TimedReads timedReads;
     private final MaintenanceLoop loop;
 
@@ -62,22 +55,15 @@ public final class Archive {
     private volatile boolean isClosed;
     private volatile long freeBytes = -1;
 
-    /** The height up to which retention intends to remove blocks. */
-    private volatile long requestedHeight;
-
-    /** The archive's copies of the data directory's blocks up to this height have been read again, and are intact. */
-    private volatile long checkedHeight;
-
-    private boolean isConverting;
-
     Archive(HistoryContext context, DataBlocks data, StoreTasks tasks, HistoryProgress progress) {
         this.context = context;
         this.data = data;
-        files = createFiles(context.settings);
+        disk = createMountedDisk(context.settings);
+        files = StoreFiles.createForBlockFiles(disk, context.settings);
         requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
         integrity = new IntegrityTracker(files.getDisk());
         scrubber = new Scrubber(context, integrity, progress.archiveScrubHeight());
-        checkRateLimiter = context.createReadTimeBucket();
+
         timedReads = new TimedReads(tasks.getArchiveReadExecutor());
         loop = new MaintenanceLoop(context, files.getDisk(), tasks::submitArchive, this::runStep);
         isExpected = progress.expectsArchive();
@@ -85,13 +71,13 @@ public final class Archive {
 
     /** Creates the directory and its marker, unless it is an archive of this cluster already. */
     public static void initializeArchive(StoreSettings settings) throws IOException {
-        StoreFiles files = createFiles(settings);
+        StoreFiles files = StoreFiles.createForBlockFiles(Objects.requireNonNull(settings.archiveDisk()), settings);
         if (!files.hasFile(FileKind.ARCHIVE_MARKER, 0)) {
             try (Closeable _ = files.getDisk().acquireLock()) {
                 files.publishFile(files.createBuilder(FileKind.ARCHIVE_MARKER, 0));
             }
         }
-        checkMarker(files);
+        files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
     }
 
     /** The archive as a tier with timeouts, or no tier while it is unmounted or hung. */
@@ -127,15 +113,14 @@ public final class Archive {
     }
 
     /**
-     * True if retention may remove the data directory's blocks up to height. The archive must list them, and must have read
-     * them again since retention came near: until now, a lost or damaged copy can still be replaced.
+     * True if retention may remove the data directory's blocks up to height now. The archive must list them, and must just have
+     * read them again.
      */
     boolean requestRelease(long height) {
-        requestedHeight = height;
         Mount current = mount;
         return current != null
-                && height <= checkedHeight
-                && !findUnarchivedHeights(current).containsAny(1, height);
+                && !findUnarchivedHeights(current).containsAny(1, height)
+                && current.releaseCheck().requestRelease(height);
     }
 
     void scheduleStep() {
@@ -172,19 +157,15 @@ public final class Archive {
         }
     }
 
-    private static StoreFiles createFiles(StoreSettings settings) {
-        return StoreFiles.createForBlockFiles(Objects.requireNonNull(settings.archiveDisk()), settings);
+    /** The archive directory, which refuses writes while it lacks its marker. */
+    public static MountedDisk createMountedDisk(StoreSettings settings) {
+        return new MountedDisk(Objects.requireNonNull(settings.archiveDisk()), FileKind.ARCHIVE_MARKER.formatName(0));
     }
 
-    private static void checkMarker(StoreFiles files) throws IOException {
-        try {
-            files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
-        } catch (DamageException missingFile) {
-            throw new IOException(
-                    "the marker file=" + FileKind.ARCHIVE_MARKER.formatName(0)
-                            + " is missing; mount the archive volume, or run `nauset validator init-archive` for a new one",
-                    missingFile);
-        }
+    /** Also rejects the archive of another cluster. */
+    private void checkMarker() throws IOException {
+        disk.checkMarker();
+        files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
     }
 
     private LongRanges findUnarchivedHeights(Mount current) {
@@ -209,58 +190,17 @@ public final class Archive {
     private boolean maintainMount(Mount current) throws IOException {
         BlockTiers tiers = new BlockTiers(List.of(current.files().getTier()));
         scrubber.runStep(tiers);
-        boolean hasChecks = checkReleasedBlocks(current);
+        boolean hasChecks =
+                current.releaseCheck().runStep(current.supply().getDataHeights().intersect(requiredHeights));
         tiers.updateIntegrity(integrity, requiredHeights);
         current.supply().expireReadErrors();
-        reportConversion(!tiers.getHeights()
-                .containsAll(current.supply().getFormat1Heights().intersect(requiredHeights)));
+        current.supply().reportConversion(requiredHeights.subtract(tiers.getHeights()));
         freeBytes = files.getDisk().getFreeBytes();
         if (freeBytes < context.settings.getReserveBytes()) {
             throw new IOException(
                     "the disk is full: less than reserveBytes=" + context.settings.getReserveBytes() + " is free");
         }
         return current.filler().runStep() || hasChecks;
-    }
-
-    /** Returns true if further checks are due now. It stops at a block that the archive lacks. */
-    private boolean checkReleasedBlocks(Mount current) {
-        long lastHeight =
-                requestedHeight == 0 ? 0 : Math.min(requestedHeight + CHECK_AHEAD_BLOCK_COUNT, context.tipHeight);
-        LongRanges heights = current.supply().getDataHeights().intersect(requiredHeights);
-        long stepNanos = context.getNowNanos();
-        long excessBytes = data.getUsedBytes() - context.settings.retentionBytes();
-        long bytesPerSecond = Math.max(MIN_CHECK_BYTES_PER_SECOND, excessBytes / EXCESS_CHECK_SECONDS);
-        for (int checkCount = 0; checkCount < MAX_CHECKS_PER_STEP; checkCount++) {
-            long height = heights.findNext(checkedHeight + 1);
-            if (height == LongRanges.NONE || height > lastHeight) {
-                checkedHeight = Math.max(checkedHeight, lastHeight);
-                return false;
-            }
-            checkedHeight = height - 1;
-            if (!checkRateLimiter.hasTokens(stepNanos)) {
-                return false;
-            }
-            BlockTier.CheckedBlock block = current.files().getTier().checkBlock(height);
-            if (block == null) {
-                return false;
-            }
-            checkRateLimiter.consumeTokens(
-                    TimeUnit.SECONDS.toMicros(block.sizeBytes()) / bytesPerSecond, context.getNowNanos());
-            checkedHeight = height;
-            if (current.files().getFileNumber(height + 1) != current.files().getFileNumber(height)) {
-                files.evictDataFile(current.files().getFileNumber(height));
-            }
-        }
-        return true;
-    }
-
-    private void reportConversion(boolean hasUnconvertedBlocks) {
-        if (hasUnconvertedBlocks && !isConverting) {
-            LOGGER.info("Converting the segments of format 1 in archive_directory={}", files.getDisk());
-        } else if (isConverting && !hasUnconvertedBlocks) {
-            LOGGER.info("Converted the segments of format 1 in archive_directory={}", files.getDisk());
-        }
-        isConverting = hasUnconvertedBlocks;
     }
 
     private Mount checkMount() throws IOException {
@@ -271,7 +211,7 @@ public final class Archive {
             return current;
         }
         try {
-            checkMarker(files);
+            checkMarker();
             return current;
         } catch (IOException exception) {
             closeMount();
@@ -288,21 +228,27 @@ public final class Archive {
                     .openFile(FileKind.SEGMENT, root.getSegments().getLast())
                     .close();
         }
-        if (!isExpected || !root.getSegments().isEmpty()) {
+        if (root.hasFormat1Archive()) {
             initializeArchive(context.settings);
         }
-        checkMarker(files);
+        checkMarker();
         isExpected = true;
         Closeable lock = files.getDisk().acquireLock();
         try {
-            BlockIndex index = new BlockIndex(files, () -> checkMarker(files), integrity::recordLoss);
+            BlockIndex index = new BlockIndex(files, this::checkMarker, integrity::recordLoss);
             BlockFiles blockFiles = new BlockFiles(context, index, integrity, BlockFiles.BlockOrder.CANONICAL, 0);
             ArchiveSupply supply = new ArchiveSupply(context, data, root);
             return new Mount(
                     lock,
                     blockFiles,
                     supply,
-                    new BlockFiller(context, blockFiles, supply, () -> requiredHeights),
+                    new BlockFiller(
+                            context,
+                            blockFiles,
+                            supply,
+                            () -> requiredHeights,
+                            LongRanges.from(1).subtract(requiredHeights)),
+                    new ReleaseCheck(context, data, blockFiles),
                     new BlockTiers(List.of(blockFiles.getTier().decorateSource(timedReads::decorateSource))));
         } catch (IOException | RuntimeException exception) {
             lock.close();
@@ -313,7 +259,7 @@ public final class Archive {
     private void closeMount() {
         Mount current = mount;
         mount = null;
-        checkedHeight = 0;
+
         if (current != null) {
             try (Closeable _ = current.lock()) {
                 current.files().close();

@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.file.DamageException;
-import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.log.BlockReader;
 import org.nauset.storage.log.BlockRecords.BlockContent;
@@ -15,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What the archive is filled from: the data directory's blocks, and the segments that retention of format 1 has released.
- * Those lie in the archive directory or were on their way there. They are converted in the background, and never deleted.
+ * Those lie in the archive directory or were on their way there. They are converted in the background. The former are never deleted.
  */
 final class ArchiveSupply implements BlockSupply {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSupply.class);
@@ -38,19 +37,28 @@ final class ArchiveSupply implements BlockSupply {
 
     private long retryMillis;
 
+    /** All that the segments of format 1 should hold, including blocks that have turned out to be damaged. */
+    private final LongRanges convertibleHeights;
+
+    private String conversionState = "";
+
     ArchiveSupply(HistoryContext context, DataBlocks data, LogDirectory archiveRoot) throws IOException {
         this.context = context;
         this.data = data;
         LogDirectory dataRoot = data.getDirectory();
         archivedSegments = OfflineDirectory.openSegments(archiveRoot.files(), archiveRoot.getSegments(), List.of());
         dataSegments = OfflineDirectory.openSegments(
-                dataRoot.files(), findFormat1Segments(dataRoot), List.of(archivedSegments));
+                dataRoot.files(), dataRoot.findFormat1Segments(), List.of(archivedSegments));
         archivedHeights = archivedSegments.getHeights();
         releasedHeights = dataSegments
                 .getHeights()
                 .intersect(LongRanges.of(
                         context.settings.archiveFirstHeight(),
                         data.getRetained().firstHeight() - 1));
+        convertibleHeights = getFormat1Heights().isEmpty()
+                ? LongRanges.EMPTY
+                : LongRanges.of(
+                        getFormat1Heights().getFirst(), getFormat1Heights().getLast());
     }
 
     @Override
@@ -65,7 +73,32 @@ final class ArchiveSupply implements BlockSupply {
         }
     }
 
-    LongRanges getFormat1Heights() {
+    /**
+     * Logs each change in the state of the conversion.
+     *
+     * @param lackingHeights the required heights that the archive's block files lack
+     */
+    void reportConversion(LongRanges lackingHeights) {
+        LongRanges unconvertedHeights = convertibleHeights.intersect(lackingHeights);
+        String state;
+        if (unconvertedHeights.isEmpty()) {
+            state = "Converted the segments of format 1";
+        } else if (unconvertedHeights.intersect(getFormat1Heights()).isEmpty()) {
+            state = "Waiting for peers to supply damaged or missing blocks of the segments of format 1";
+        } else {
+            state = "Converting the segments of format 1";
+        }
+        if (!convertibleHeights.isEmpty() && !state.equals(conversionState)) {
+            conversionState = state;
+            LOGGER.info(
+                    "{} in archive_directory={}; remainingBlockCount={}",
+                    state,
+                    archivedSegments.getDisk(),
+                    unconvertedHeights.countValues());
+        }
+    }
+
+    private LongRanges getFormat1Heights() {
         return archivedHeights.unite(releasedHeights);
     }
 
@@ -104,16 +137,5 @@ final class ArchiveSupply implements BlockSupply {
             retryMillis = context.nowMillis + RETRY_DELAY_MILLIS;
             return null;
         }
-    }
-
-    /** Segments of format 1 precede all others. */
-    private static LongRanges findFormat1Segments(LogDirectory directory) throws IOException {
-        for (long number : directory.getSegments()) {
-            if (directory.files().hasFile(FileKind.SEGMENT, number)
-                    && directory.files().hasCurrentFormat(number)) {
-                return directory.getSegments().intersect(LongRanges.of(0, number - 1));
-            }
-        }
-        return directory.getSegments();
     }
 }

@@ -99,9 +99,11 @@ final class BlockFiles implements Closeable {
     void publishFile(long number) throws IOException {
         try {
             StagedFile staged = openStagedFile(number);
-            // The index of a damaged or replaced file may omit blocks that the merge must keep.
-            refreshIndex(number);
             LongRanges fileHeights = getFileHeights(LongRanges.of(number));
+            if (!staged.getHeights().containsAll(fileHeights)) {
+                // The index of a damaged or replaced file may omit blocks that the merge must keep.
+                refreshIndex(number);
+            }
             LongRanges heights =
                     index.getCoverage().heights().intersect(fileHeights).unite(staged.getHeights());
             if (heights.isEmpty()) {

@@ -23,6 +23,7 @@ final class BlockFiller {
     private static final int MAX_STAGED_FILE_COUNT = 16;
 
     private static final long DISCOVERY_INTERVAL_MILLIS = 10_000;
+    private static final long DEFERRAL_MILLIS = 10_000;
 
     /** Keeps a step short, so that retention and the scrub continue during a long copy. */
     private static final int MAX_ACTIONS_PER_STEP = 16;
@@ -31,6 +32,7 @@ final class BlockFiller {
     private final BlockFiles target;
     private final BlockSupply supply;
     private final Supplier<LongRanges> requiredHeights;
+    private final LongRanges optionalHeights;
     private final FetchedBlockQueue fetchedBlocks = new FetchedBlockQueue();
 
     /** By file number, when the file last gained a block. The least recent comes first. */
@@ -41,8 +43,23 @@ final class BlockFiller {
 
     private long discoveryMillis = Long.MIN_VALUE;
 
-    BlockFiller(HistoryContext context, BlockFiles target, BlockSupply supply, Supplier<LongRanges> requiredHeights) {
+    /** The files whose latest publication has failed. */
+    private LongRanges failedNumbers = LongRanges.EMPTY;
+
+    /** The heights of the files that have failed twice. They wait until deferralEndMillis, so that the others advance. */
+    private volatile LongRanges deferredHeights = LongRanges.EMPTY;
+
+    private long deferralEndMillis;
+
+    /** @param optionalHeights are neither copied nor requested, but served if an operator adds their files */
+    BlockFiller(
+            HistoryContext context,
+            BlockFiles target,
+            BlockSupply supply,
+            Supplier<LongRanges> requiredHeights,
+            LongRanges optionalHeights) {
         this.context = context;
+        this.optionalHeights = optionalHeights;
         this.target = target;
         this.supply = supply;
         this.requiredHeights = requiredHeights;
@@ -67,6 +84,9 @@ final class BlockFiller {
 
     /** Returns true if work remains. */
     boolean runStep() throws IOException {
+        if (context.nowMillis >= deferralEndMillis) {
+            deferredHeights = LongRanges.EMPTY;
+        }
         discoverFiles();
         for (int actionCount = 0; actionCount < MAX_ACTIONS_PER_STEP; actionCount++) {
             // Fetched and copied blocks take turns, so that a long backfill does not stop the archiving of new blocks.
@@ -85,6 +105,7 @@ final class BlockFiller {
     private LongRanges getLackingHeights() {
         return requiredHeights
                 .get()
+                .subtract(deferredHeights)
                 .subtract(target.getStagedHeights())
                 .subtract(target.getTier().getHeights());
     }
@@ -149,11 +170,25 @@ final class BlockFiller {
             if (requiredHeights.get().intersect(getFileHeights(number)).isEmpty()) {
                 target.closeStagedFile(number);
             } else if (!awaitsPeers && remainingHeights.intersect(localHeights).isEmpty()) {
-                target.publishFile(number);
+                publishFile(number);
                 hasPublished = true;
             }
         }
         return hasPublished;
+    }
+
+    private void publishFile(long number) throws IOException {
+        try {
+            target.publishFile(number);
+            failedNumbers = failedNumbers.subtract(LongRanges.of(number));
+        } catch (IOException exception) {
+            if (failedNumbers.contains(number)) {
+                deferredHeights = deferredHeights.unite(getFileHeights(number));
+                deferralEndMillis = context.nowMillis + DEFERRAL_MILLIS;
+            }
+            failedNumbers = failedNumbers.unite(LongRanges.of(number));
+            throw exception;
+        }
     }
 
     /** The files that have gained a block recently. Their summaries wait, because each change would replace them. */
@@ -170,7 +205,8 @@ final class BlockFiller {
         if (context.nowMillis >= discoveryMillis && discoveredNumbers.isEmpty()) {
             discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;
             LongRanges gaps = LongRanges.of(1, context.tipHeight)
-                    .intersect(getLackingHeights())
+                    .intersect(getLackingHeights()
+                            .unite(optionalHeights.subtract(target.getTier().getHeights())))
                     .subtract(supply.getHeights());
             if (!gaps.isEmpty()) {
                 discoveredNumbers = new TreeListing(target.getIndex().getFiles().getDisk(), FileKind.BLOCKS)

@@ -53,15 +53,14 @@ public final class History {
         context = new HistoryContext(settings);
         context.tipHeight = recovered.state().requiredHeight();
         data = new DataBlocks(context, recovered, cachedBlocks);
-        // A log without a signing record has lost its past, in which it may have filled an archive.
-        boolean mayHaveArchive = settings.archiveDisk() != null
-                && (recovered.directory().hasArchiveFlag()
-                        || !recovered.state().safetyRecords().containsKey(SigningState.RECORD_KEY));
+        boolean mayHaveArchive =
+                settings.archiveDisk() != null && mayHaveHadArchive(recovered.directory(), recovered.state());
         initialProgress = mayHaveArchive
                 ? recovered.state().progress().withExpectedArchive()
                 : recovered.state().progress();
         archive = settings.archiveDisk() == null ? null : new Archive(context, data, tasks, initialProgress);
-        filler = new BlockFiller(context, data.getBlockFiles(), new ArchivedBlocks(), this::findHeightsOutsideLog);
+        filler = new BlockFiller(
+                context, data.getBlockFiles(), new ArchivedBlocks(), this::findHeightsOutsideLog, LongRanges.EMPTY);
         retention = new Retention(
                 context, data, archive == null ? _ -> true : archive::requestRelease, initialProgress.undeleted());
         scrubber = new Scrubber(context, data.getIntegrity(), initialProgress.dataScrubHeight());
@@ -69,9 +68,17 @@ public final class History {
                 context, recovered.directory().files().getDisk(), tasks::submitHistory, this::runStep);
     }
 
+    /** Also true for a log that is missing, damaged or restored, because it has lost a part of its past. */
+    public static boolean mayHaveHadArchive(LogDirectory directory, LogState state) throws IOException {
+        return state.progress().expectsArchive()
+                || directory.hasArchiveFlag()
+                || !SigningState.isOriginalRecord(state.safetyRecords().get(SigningState.RECORD_KEY));
+    }
+
     /** Schedules a step of each loop. */
-    public void startSteps(long nowMillis, boolean isDataDiskFull) {
+    public void startSteps(long nowMillis, boolean isDataDiskFull, long freeDataBytes) {
         context.setTime(nowMillis);
+        context.freeDataBytes = freeDataBytes;
         context.isDataDiskFull = isDataDiskFull;
         loop.scheduleStep();
         if (archive != null) {
@@ -198,9 +205,12 @@ public final class History {
                 .intersect(LongRanges.from(data.getRetained().firstHeight()));
     }
 
+    /** Old blocks must not take the space that signing needs. Above the size limit, they leave twice as much. */
     private boolean hasSpaceForBackfill() {
         long excessBytes = Math.min(data.getBlockFileBytes(), data.getUsedBytes() - context.settings.retentionBytes());
-        return !context.isDataDiskFull && excessBytes < MAX_EXCESS_SEGMENT_COUNT * context.settings.segmentBytes();
+        return !context.isDataDiskFull
+                && context.freeDataBytes / (excessBytes > 0 ? 2 : 1) >= context.settings.minFreeDiskBytes()
+                && excessBytes < MAX_EXCESS_SEGMENT_COUNT * context.settings.segmentBytes();
     }
 
     /** Runs on the history executor. Retention comes first, because the rest may need the space that it frees. */

@@ -20,6 +20,7 @@ final class HistoryContext {
 
     volatile LongRanges unobtainableHeights = LongRanges.EMPTY;
     volatile boolean isDataDiskFull;
+    volatile long freeDataBytes = Long.MAX_VALUE;
 
     HistoryContext(StoreSettings settings) {
         this.settings = settings;

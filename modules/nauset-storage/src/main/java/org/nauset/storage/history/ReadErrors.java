@@ -1,6 +1,8 @@
 package org.nauset.storage.history;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.index.BlockSource;
@@ -15,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class ReadErrors {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReadErrors.class);
 
-    /** Bounds the memory while every read fails. */
-    private static final int MAX_UNREADABLE_BLOCK_COUNT = 4096;
+    /** Bounds the memory while every read fails. Above it, the heights between the two closest ranges count as unreadable. */
+    private static final int MAX_UNREADABLE_RANGE_COUNT = 4096;
 
     /** Longer than the client API repeats a lookup before it attributes the miss to retention. */
     private static final long FAILED_LOOKUP_MILLIS = 2000;
@@ -59,8 +61,14 @@ final class ReadErrors {
             firstErrorMillis = context.nowMillis;
             LOGGER.warn("Cannot read height={} in directory={}, and will retry: {}", height, disk, error.toString());
         }
-        if (unreadableHeights.countValues() < MAX_UNREADABLE_BLOCK_COUNT) {
-            unreadableHeights = unreadableHeights.unite(LongRanges.of(height));
+        unreadableHeights = unreadableHeights.unite(LongRanges.of(height));
+        if (unreadableHeights.listRanges().size() > MAX_UNREADABLE_RANGE_COUNT) {
+            LongRanges.Range gap = Collections.min(
+                    LongRanges.of(unreadableHeights.getFirst(), unreadableHeights.getLast())
+                            .subtract(unreadableHeights)
+                            .listRanges(),
+                    Comparator.comparingLong(range -> range.last() - range.first()));
+            unreadableHeights = unreadableHeights.unite(LongRanges.of(gap.first(), gap.last()));
         }
     }
 
@@ -78,6 +86,7 @@ final class ReadErrors {
 
     /** Retries the heights in turn until one fails. The delay is then a quarter of the time since the first error. */
     void retryReads(BlockSource source, BlockReader<BlockTier.CheckedBlock> reader) {
+        clearHeights(unreadableHeights.subtract(source.getCoverage().heights()));
         for (int retryCount = 0;
                 retryCount < MAX_RETRIES_PER_STEP && !unreadableHeights.isEmpty() && context.nowMillis >= retryMillis;
                 retryCount++) {

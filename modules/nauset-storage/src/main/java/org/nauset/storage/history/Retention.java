@@ -6,6 +6,10 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.LogDirectory;
+import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.index.LogBlocks;
 import org.nauset.storage.log.BlockRow;
@@ -37,14 +41,21 @@ final class Retention {
     private volatile RetainedRange recorded;
     private volatile RetainedRange undeleted;
 
+    /** Segments that retention of format 1 had released, but not yet moved or deleted. */
+    private LongRanges releasedSegments;
+
     /** @param isArchived tells whether the archive holds the blocks up to a height */
-    Retention(HistoryContext context, DataBlocks data, LongPredicate isArchived, RetainedRange undeleted) {
+    Retention(HistoryContext context, DataBlocks data, LongPredicate isArchived, RetainedRange undeleted)
+            throws IOException {
         this.context = context;
         this.data = data;
         this.isArchived = isArchived;
         this.undeleted = undeleted;
         recorded = data.getRetained();
         planned = recorded;
+        releasedSegments = context.settings.retentionBytes() == StoreSettings.UNLIMITED_RETENTION
+                ? LongRanges.EMPTY
+                : findReleasedSegments(data.getDirectory(), undeleted.firstSegment());
     }
 
     void setLimits(Limits limits) {
@@ -72,9 +83,32 @@ final class Retention {
             data.getBlockFiles().deleteFilesBefore(range);
             undeleted = range;
         }
-        if (range.equals(planned)) {
+        if (range.equals(planned) && deleteReleasedSegments(range)) {
             planned = planRemovals(range);
         }
+    }
+
+    private static LongRanges findReleasedSegments(LogDirectory directory, long endSegment) throws IOException {
+        LongRanges numbers = LongRanges.EMPTY;
+        for (long number : directory.getSegments().intersect(LongRanges.of(0, endSegment - 1))) {
+            if (directory.files().readSegmentVersion(number) == 1) {
+                numbers = numbers.unite(LongRanges.of(number));
+            }
+        }
+        return numbers;
+    }
+
+    /** Returns false while they wait for the archive. */
+    private boolean deleteReleasedSegments(RetainedRange range) throws IOException {
+        if (!releasedSegments.isEmpty() && isArchived.test(range.firstHeight() - 1)) {
+            StoreFiles files = data.getDirectory().files();
+            for (long number : releasedSegments) {
+                files.deleteFile(FileKind.INDEX, number);
+                files.deleteFileDurably(FileKind.SEGMENT, number);
+            }
+            releasedSegments = LongRanges.EMPTY;
+        }
+        return releasedSegments.isEmpty();
     }
 
     /** Takes the first segment or the first block file, whichever leaves more heights, until the rest fits. */
@@ -82,11 +116,16 @@ final class Retention {
         RetainedRange range = current;
         LongRanges fileNumbers = data.getBlockFiles().getIndex().getCoverage().fileNumbers();
         long excessBytes = data.getUsedBytes() - context.settings.retentionBytes();
+        long excessFileBytes = data.getBlockFileBytes() - context.settings.retentionBytes();
         for (int fileCount = 0; fileCount < MAX_FILES_PER_PLAN && excessBytes > 0; fileCount++) {
             Removal removal = planSegmentRemoval(range);
             Removal fileRemoval = planFileRemoval(range, fileNumbers.getFirst());
-            if (fileRemoval != null && (removal == null ? precedesLog(range) : isSmaller(fileRemoval, removal))) {
+            if (fileRemoval != null
+                    && (removal == null
+                            ? excessFileBytes > 0 || precedesLog(range)
+                            : isSmaller(fileRemoval, removal))) {
                 removal = fileRemoval;
+                excessFileBytes -= fileRemoval.sizeBytes();
                 fileNumbers = fileNumbers.subtract(LongRanges.of(fileNumbers.getFirst()));
             }
             if (removal == null || !isRemovable(removal.remaining().firstHeight() - 1)) {
@@ -102,7 +141,10 @@ final class Retention {
         return first.remaining().firstHeight() <= second.remaining().firstHeight();
     }
 
-    /** True if the lowest height of range is in a block file. Otherwise removing that file would hide blocks of the log. */
+    /**
+     * True if the lowest height of range is in a block file. Otherwise removing that file also hides blocks of the log, which is
+     * necessary only if the block files alone exceed the limit.
+     */
     private boolean precedesLog(RetainedRange range) {
         long firstHeight = data.getTiers().getCoverage().heights().findNext(range.firstHeight());
         return data.getBlockFiles().getIndex().getCoverage().heights().contains(firstHeight);

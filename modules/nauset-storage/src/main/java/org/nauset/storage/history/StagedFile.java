@@ -104,8 +104,11 @@ final class StagedFile implements Closeable {
     /** Deletes the file unless it has been published. */
     @Override
     public void close() throws IOException {
-        file.close();
-        files.getDisk().deleteFile(temporaryName);
+        try {
+            file.close();
+        } finally {
+            files.getDisk().deleteFile(temporaryName);
+        }
     }
 
     private long getEndLocation() {

@@ -7,7 +7,7 @@ import org.nauset.protocol.encoding.ByteWriter;
  * What the background work remembers across restarts.
  *
  * @param undeleted the files before this range are deleted. A file that appears there later is not the store's.
- * @param expectsArchive an archive directory without a marker is unmounted, not new
+ * @param expectsArchive the log may have filled an archive, so a directory without a marker is probably not mounted
  * @param dataScrubHeight the height that the scrub of the data directory checked last, or 0 between passes
  * @param archiveScrubHeight the same for the archive
  */

@@ -1,5 +1,6 @@
 package org.nauset.storage.log;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -159,16 +160,13 @@ public final class LogWriter {
 
     /** Writes and syncs on the calling thread, once no task can run any more. */
     public void close() throws IOException {
-        try {
+        try (Closer closer = Closer.create()) {
+            openSegments.values().forEach(closer::register);
             // After a failed fsync the kernel may have dropped the pages, so a second one would prove nothing.
             if (!tasks.hasFailed()) {
                 writeRecords();
                 syncRecords();
                 openSegments.firstEntry().getValue().sync();
-            }
-        } finally {
-            for (DiskFile file : openSegments.values()) {
-                file.close();
             }
         }
     }

@@ -72,8 +72,12 @@ public final class LogRecovery {
     private RecoveredLog runRecovery(SnapshotFiles snapshots) throws IOException {
         cutTail();
         loadBlocks();
-        Snapshot snapshot = snapshots.loadNewestSnapshot();
+        SnapshotFiles.LoadedSnapshot loaded = snapshots.loadNewestSnapshot();
+        Snapshot snapshot = loaded.snapshot();
         long reachableHeight = checkReplayBlocks(snapshot == null ? 0 : snapshot.getHeight());
+        if (loaded.unreadable() != null && reachableHeight < loaded.unreadable().height()) {
+            throw loaded.unreadable().error();
+        }
         ReplayWindow replayWindow = scanReplayWindow(
                 Math.max(1, reachableHeight + 1 - files.getParameters().gcDepth()));
 

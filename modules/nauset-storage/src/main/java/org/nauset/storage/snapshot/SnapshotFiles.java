@@ -1,6 +1,7 @@
 package org.nauset.storage.snapshot;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,12 @@ import org.slf4j.LoggerFactory;
 
 /** One file per snapshot, named after its height. After start-up it belongs to the index executor. */
 public final class SnapshotFiles {
+    /** @param unreadable the newest one above snapshot that had a read error */
+    public record LoadedSnapshot(
+            @Nullable Snapshot snapshot, @Nullable UnreadableSnapshot unreadable) {}
+
+    public record UnreadableSnapshot(long height, IOException error) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFiles.class);
 
     /** The older ones replace a damaged newest snapshot. */
@@ -45,19 +52,32 @@ public final class SnapshotFiles {
         }
     }
 
-    /** Returns the newest intact snapshot, and deletes the damaged ones above it. */
-    public @Nullable Snapshot loadNewestSnapshot() throws IOException {
-        while (!heights.isEmpty()) {
-            try (RecordFile file = files.openFile(FileKind.SNAPSHOT, heights.last())) {
-                return file.readRecord(StoreFiles.HEADER_BYTES)
+    /**
+     * Loads the newest intact snapshot, and deletes the damaged ones above it. Unreadable ones may be intact, and stay.
+     *
+     * @throws IOException if one is unreadable and no older one is intact
+     */
+    public LoadedSnapshot loadNewestSnapshot() throws IOException {
+        UnreadableSnapshot unreadable = null;
+        for (long height : List.copyOf(heights.reversed())) {
+            try (RecordFile file = files.openFile(FileKind.SNAPSHOT, height)) {
+                Snapshot snapshot = file.readRecord(StoreFiles.HEADER_BYTES)
                         .decodeBody(
                                 RecordType.SNAPSHOT,
                                 reader -> new Snapshot(Checkpoint.read(reader), reader.readBytes()));
+                return new LoadedSnapshot(snapshot, unreadable);
             } catch (DamageException damage) {
                 LOGGER.warn("Discarding a snapshot: {}", damage.getMessage());
-                files.deleteFile(FileKind.SNAPSHOT, heights.removeLast());
+                heights.remove(height);
+                files.deleteFile(FileKind.SNAPSHOT, height);
+            } catch (IOException error) {
+                LOGGER.warn("Skipping a snapshot: {}", error.getMessage());
+                unreadable = unreadable == null ? new UnreadableSnapshot(height, error) : unreadable;
             }
         }
-        return null;
+        if (unreadable != null) {
+            throw unreadable.error();
+        }
+        return new LoadedSnapshot(null, null);
     }
 }

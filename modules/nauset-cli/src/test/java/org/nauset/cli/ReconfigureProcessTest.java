@@ -56,7 +56,12 @@ class ReconfigureProcessTest {
         submitPayment("gateways/3.toml");
         assertThat(waitForEpoch(1).get("protocol_version").asInt()).isEqualTo(Committee.NEWEST_PROTOCOL_VERSION);
         cancelChangeThatWaitsForValidator3();
+        runCommand("client init --dir=$D/second --role=gateway --genesis=$D/genesis.json --member=member-0")
+                .assertSuccess();
+        runCommand("member enrol --config=$D/members/0/member.toml $D/second/identity.json")
+                .assertSuccess();
         replaceMember3AndTheKeysOfMember1();
+        useChangedLimits();
 
         // A quorum now needs the new member and the new key.
         ValidatorProcesses.stopProcesses(List.of(validators.remove(2)));
@@ -114,13 +119,24 @@ class ReconfigureProcessTest {
                 .assertSuccess();
         assertThat(
                         approveChange(
-                                " --remove=member-3 --announcement=$D/validators/4/announcement.json --announcement=$D/validators/1/announcement.json --set=snapshot_interval=40"))
+                                " --remove=member-3 --announcement=$D/validators/4/announcement.json --announcement=$D/validators/1/announcement.json --set=snapshot_interval=40"
+                                        + " --set=max_payload_bytes=40000 --set=max_gateways_per_member=1 --set=max_readers_per_member=1"))
                 .contains(
                         "remove member 3 (member-3)",
                         "add member 4 (new-bank)",
                         "member 1 (member-1) validator_public_key: ",
                         "snapshot_interval: 50 -> 40");
         assertThat(waitForEpoch(2).get("next_member_index").asInt()).isEqualTo(5);
+    }
+
+    private void useChangedLimits() throws Exception {
+        assertThat(runCommand("member clients --config=$D/members/0/member.toml")
+                        .assertSuccess()
+                        .output())
+                .hasLineCount(3);
+        CommandResult.runCommand(
+                        directory, "x".repeat(40_000), "submit", "--config", directory.resolve("second/gateway.toml"))
+                .assertSuccess();
     }
 
     private void expireInstruction() throws Exception {

@@ -50,6 +50,7 @@ import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetEpochsRequest;
@@ -58,6 +59,7 @@ import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
@@ -82,6 +84,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private final AtomicInteger envelopeCount = new AtomicInteger();
     private final Server server;
     private int queuedCount;
+    private long reportedHeight;
     private int cutOffBlockCount;
     private long cutOffNanos;
     private volatile long firstRetainedPosition;
@@ -104,6 +107,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                         .build())
                 .directExecutor()
                 .addService(ServerInterceptors.intercept(this, new Authenticator()))
+                .addService(ServerInterceptors.intercept(new HistoryService(), new Authenticator()))
                 .build()
                 .start();
     }
@@ -324,7 +328,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     .setMillisSinceCheckpoint(
                             isCutOff ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cutOffNanos) : 0)
                     .setCheckpoint(ApiMessages.toByteString(checkpoint));
-            return Optional.of(statusFilter.apply(status).build());
+            ValidatorStatus reply = statusFilter.apply(status).build();
+            reportedHeight = reply.getCertifiedHeight();
+            return Optional.of(reply);
         });
     }
 
@@ -451,6 +457,21 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         return behavior == Behavior.FORGE_CHECKPOINT
                 ? new Checkpoint(checkpoint.header(), cluster.getUnrelatedSignature())
                 : checkpoint;
+    }
+
+    /** Finds a receipt by position, in the blocks up to the height of the last status. */
+    private final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
+        @Override
+        public void findReceipt(FindReceiptRequest request, StreamObserver<ReceiptBatch> responses) {
+            replyOnce(
+                    responses,
+                    () -> ledger.getBlocks().stream()
+                            .limit(reportedHeight)
+                            .filter(block -> block.getHeader().getEndPosition() > request.getPosition())
+                            .findFirst()
+                            .map(block -> ApiMessages.encodeReceipts(List.of(block.createReceipt((int)
+                                    (request.getPosition() - block.getHeader().firstPosition()))))));
+        }
     }
 
     private final class Authenticator implements ServerInterceptor {

@@ -79,6 +79,13 @@ class CurrentAnswerTest {
     }
 
     @Test
+    void reportsAnAbsenceOnlyFromValidatorsThatAreUpToDate() {
+        reportFirstBlockAtFirst(status -> status);
+        assertThat(history.fetchReceipt(1).leaf().position()).isOne();
+        assertThatThrownBy(() -> history.fetchReceipt(2)).hasMessageStartingWith("NOT_FOUND");
+    }
+
+    @Test
     void failsWithoutAQuorum() {
         cluster.getValidator(0).crash();
         cluster.getValidator(1).crash();

@@ -82,6 +82,11 @@ final class QueueingDelay {
         return measuredMillis;
     }
 
+    /** True if the quorum round has not advanced for longer than any queue explains. */
+    boolean isStalled() {
+        return context.getNowMillis() >= quorumMillis + MAX_DELAY_MILLIS;
+    }
+
     /** The delay of a message that is awaited from startMillis on. */
     long getDelayMillis(long startMillis) {
         return Math.max(Math.min(MAX_DELAY_MILLIS, LARGEST_UNIT_FACTOR * measuredMillis), drainedMillis - startMillis);

@@ -1,5 +1,11 @@
 package org.nauset.consensus.fetch;
 
+import org.nauset.protocol.genesis.Genesis;
+
+import java.util.stream.IntStream;
+
+import java.util.Comparator;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -157,7 +163,7 @@ public final class UnitFetcher {
             claims.expireSlots(nowMillis);
             Collection<Integer> peers = listPeersWithOverdueUnits(nowMillis);
             // Copies of queued units would keep a slow link or a busy processor full.
-            int backlogPeer = (backlog.isLinkSlow() || hasOwnQueue()) && isOldestParentQueued()
+            int backlogPeer = (backlog.isLinkSlow() || hasOwnQueue()) && isBacklogQueued()
                     ? BacklogFetch.NO_PEER
                     : backlog.selectSource(peers);
             if (peers.remove(backlogPeer)) {
@@ -244,10 +250,19 @@ public final class UnitFetcher {
                 && ports.network().getSendCapacityBytes(creator) > 0;
     }
 
-    /** True if the oldest pending unit lacks only queued parents. */
-    private boolean isOldestParentQueued() {
-        return resolver.findMissingParents(pendingUnits.listUnits().getFirst()).absentSlots().stream()
-                .allMatch(this::isQueued);
+    /**
+     * True while rounds advance and the oldest pending units of f + 1 peers, so of an honest one, lack only queued parents. A
+     * liar's pending unit can end that wait, but cannot prolong it.
+     */
+    private boolean isBacklogQueued() {
+        return !queueingDelay.isStalled()
+                && IntStream.range(0, sources.size())
+                        .mapToObj(pendingUnits::findOldestUnit)
+                        .filter(Objects::nonNull)
+                        .sorted(Comparator.comparing(PendingUnit::getReference))
+                        .limit(Genesis.computeFaultBound(sources.size()) + 1L)
+                        .flatMap(unit -> resolver.findMissingParents(unit).absentSlots().stream())
+                        .allMatch(this::isQueued);
     }
 
     /** True if the slot's creator is still delivering earlier units. */

@@ -164,14 +164,13 @@ final class SyncSources {
         return context.getNowMillis() - Math.min(download.requestMillis + transferMillis, download.progressMillis);
     }
 
-    /** True if recent replies of several sources arrived slowly and none much faster, so the own link is the limit. */
+    /** True if recent replies of f + 1 sources arrived slowly and none much faster, so the own link is the limit. */
     boolean isOwnLinkSlow() {
         long slowSourceCount = sources.stream()
                 .filter(source -> context.getNowMillis() < source.slowUntilMillis
                         && source.slowBytesPerMillisecond * MAX_SLOWDOWN_FACTOR >= getFastestRate())
                 .count();
-        return slowSourceCount
-                > Math.min(context.cluster().getCommittee().getFaultBound(), Synchronizer.MAX_DOWNLOADS / 2);
+        return slowSourceCount > context.cluster().getCommittee().getFaultBound();
     }
 
     /** Returns the downloads that have just become overdue. */

@@ -33,9 +33,12 @@ import org.slf4j.LoggerFactory;
  * any                             a peer is ahead, no block for 600 ms            STALLED
  * any                             far behind                                      REPLAYING
  * REPLAYING                       lagging                                         REPLAYING
- * AWAITING_SNAPSHOT, DOWNLOADING  below the target height                         DOWNLOADING
+ * AWAITING_SNAPSHOT, DOWNLOADING  below the target and the cluster's height       DOWNLOADING
  * any                                                                             FOLLOWING
  * </pre>
+ *
+ * <p>The rules that save copies by not fetching or not requesting hold only while the cluster certifies blocks without
+ * this validator, or for a bounded time. Liars can renew that condition only by completing checkpoints.
  */
 public final class Synchronizer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Synchronizer.class);
@@ -64,6 +67,10 @@ public final class Synchronizer {
     private static final int MAX_IN_FLIGHT_ROUNDS = 256;
 
     private static final long STALL_MILLIS = 600;
+    /** A cluster that needs longer for LAG_BLOCKS may be waiting for this validator. */
+    private static final long CLUSTER_PROGRESS_MILLIS = 2000;
+    /** Without a block for this long, neither downloads nor a queue on the link are known to make progress. */
+    private static final long BLOCK_TIMEOUT_MILLIS = 3000;
     /** The next block or a snapshot is requested from a second peer once the first has sent nothing for about this long. */
     private static final long HEDGE_MILLIS = 600;
 
@@ -103,6 +110,9 @@ public final class Synchronizer {
     private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
     /** The peers asked for a snapshot. It is cleared when they exceed f, and so include an honest one. */
     private final BitSet triedSnapshotSources = new BitSet();
+
+    private final HeightProgress clusterProgress = new HeightProgress(LAG_BLOCKS, CLUSTER_PROGRESS_MILLIS);
+    private final HeightProgress arrivalProgress = new HeightProgress(1, BLOCK_TIMEOUT_MILLIS);
 
     private State state = State.FOLLOWING;
     private long replayedHeight;
@@ -147,7 +157,7 @@ public final class Synchronizer {
 
     public void handleBlockReply(int peer, BlockReply reply) {
         // The critical workers are idle while nothing is decided, and the background ones starve on a busy host.
-        blockDownloads.handleReply(peer, reply, shouldDecide() ? Priority.BACKGROUND : Priority.CRITICAL);
+        blockDownloads.handleReply(peer, reply, isDownloading() ? Priority.CRITICAL : Priority.BACKGROUND);
     }
 
     public void handleSnapshotReply(int peer, SnapshotReply reply) {
@@ -193,7 +203,7 @@ public final class Synchronizer {
 
     /** False while downloads will overtake anything decided here. */
     public boolean shouldDecide() {
-        return state != State.AWAITING_SNAPSHOT && state != State.DOWNLOADING && state != State.OBSERVING;
+        return !isDownloading() || (context.isVoting() && isBlockingCluster());
     }
 
     /** False while this validator needs its CPU to catch up. */
@@ -208,9 +218,13 @@ public final class Synchronizer {
     /** Applies and logs every transition, and sets the target height for the new state. */
     private void updateState(long nowMillis) {
         long delayBlocks = peerHeights.getClusterHeight() - peerHeights.getQuorumHeight();
+        clusterProgress.recordHeight(peerHeights.getClusterHeight(), nowMillis);
+        arrivalProgress.recordHeight(peerHeights.getQuorumHeight(), nowMillis);
         arrivedHeight = delayBlocks > 2 * LAG_BLOCKS
                         && delayBlocks <= MAX_IN_FLIGHT_ROUNDS
                         && peerHeights.getQuorumHeight() > 0
+                        && clusterProgress.isRising(nowMillis)
+                        && arrivalProgress.isRising(nowMillis)
                         && sources.isOwnLinkSlow()
                 ? peerHeights.getQuorumHeight()
                 : Long.MAX_VALUE;
@@ -219,7 +233,6 @@ public final class Synchronizer {
         }
         farBehindSinceMillis = isFarBehind() ? Math.min(farBehindSinceMillis, nowMillis) : Long.MAX_VALUE;
         if (isFarBehind()) {
-
             targetHeight = heldUnits.findDecidableHeight(chain.getDecidedHeight() + 1, getDownloadableHeight()) - 1;
         }
         // Downloads may be slower than the cluster. Only a snapshot whose next rounds are held then ends the lag.
@@ -261,7 +274,19 @@ public final class Synchronizer {
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
             return State.REPLAYING;
         }
-        return !shouldDecide() && isBelowTarget ? State.DOWNLOADING : State.FOLLOWING;
+        // A claimed height is not durable, so the target may be above every peer's height after their crash.
+        return isDownloading() && isBelowTarget && chain.getDecidedHeight() < peerHeights.getClusterHeight()
+                ? State.DOWNLOADING
+                : State.FOLLOWING;
+    }
+
+    private boolean isDownloading() {
+        return state == State.AWAITING_SNAPSHOT || state == State.DOWNLOADING || state == State.OBSERVING;
+    }
+
+    /** True if downloads supply nothing, and the cluster may need this validator's units or shares. */
+    private boolean isBlockingCluster() {
+        return getStallMillis() >= BLOCK_TIMEOUT_MILLIS && !clusterProgress.isRising(context.getNowMillis());
     }
 
     /** An honest peer has reached this height, and no unit up to it is queued on a slow link. */

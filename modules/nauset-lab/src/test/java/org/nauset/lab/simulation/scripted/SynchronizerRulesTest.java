@@ -35,6 +35,7 @@ class SynchronizerRulesTest {
     private ScriptedCluster cluster;
     private long[] claimedHeights;
     private long claimedFirstHeight = 1;
+    private int risingStepCount;
     /** Selects the messages that validator 0 does not receive. */
     private Predicate<PeerMessage> lossFilter = IS_UNIT;
 
@@ -125,16 +126,69 @@ class SynchronizerRulesTest {
         runWithClaims(4000);
 
         Arrays.fill(claimedHeights, 1, 3, clusterHeight);
-        runWithClaims(12_000);
+        runWithRisingClaims(12_000);
         cluster.waitUntil("height=40", () -> {
-            runWithClaims(100);
+            runWithRisingClaims(500);
             return isRequested || getHeight() >= 40;
         });
-        runWithClaims(1000);
+        runWithRisingClaims(1000);
 
         assertThat(listSent(SnapshotRequest.class).isEmpty()).isNotEqualTo(isRequested);
-        assertThat(listSent(BlockRequest.class).stream().anyMatch(request -> request.firstHeight() > 40))
+        assertThat(listSent(BlockRequest.class).stream().anyMatch(request -> request.firstHeight() > Math.max(40, claimedHeights[3])))
                 .isEqualTo(isRequested);
+    }
+
+    /** A peer that lags or lies keeps the lowest claim, and a cluster that waits for validator 0 keeps the others. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "8, 0"})
+    void slowLinkLimitEndsUnlessAllClaimsRise(int clusterIncrement, int lowestIncrement) {
+        startCluster(4, 1000, IS_UNIT);
+        cluster.runByteLoad(4000, 300, List.of(1, 2, 3));
+        cluster.simulation.getNetwork().setReceiveRate(0, 200_000);
+        pausePeers();
+        claimHeight(40, 5000);
+        assertThat(getHeight()).isEqualTo(40);
+
+        Arrays.fill(claimedHeights, 1, 3, 70);
+        for (int step = 0; step < 2; step++) {
+            runWithClaims(2000);
+            claimedHeights[1] += clusterIncrement;
+            claimedHeights[2] += clusterIncrement;
+            claimedHeights[3] += lowestIncrement;
+        }
+
+        assertThat(listSent(BlockRequest.class)).anyMatch(request -> request.firstHeight() + request.blockCount() > 50);
+    }
+
+    /** The peers lose their newest block in a crash. */
+    @Test
+    void downloadTargetFallsWithTheClaims() {
+        startCluster(4, 1000, IS_UNIT);
+        cluster.runFor(2000);
+        pausePeers();
+        long height = cluster.getReportedHeight();
+        claimHeight(height + 1, 300);
+        assertThat(getHeight()).isEqualTo(height);
+        claimHeight(height, 1000);
+
+        lossFilter = _ -> false;
+        cluster.resumeRounds();
+        runWithClaims(2000);
+
+        assertThat(cluster.getStatus(0).decidedHeight()).isGreaterThan(height + 1);
+    }
+
+    @Test
+    void validatorWhoseDownloadsFailDecidesFromUnitsWhileTheClusterWaits() {
+        startCluster(4, 1000, IS_DATA);
+        cluster.runFor(2000);
+        cluster.limitRounds(3, 0);
+        claimHeight(35, 200);
+
+        lossFilter = IS_BLOCK;
+        runWithClaims(4000);
+
+        assertThat(cluster.getStatus(0).decidedHeight()).isGreaterThan(35);
     }
 
     @ParameterizedTest
@@ -176,12 +230,12 @@ class SynchronizerRulesTest {
         runWithClaims(8000);
         sent.clear();
 
-        claimedHeights[3] = 80;
+        Arrays.fill(claimedHeights, 1, 3, 120);
         lossFilter = IS_UNIT;
-        runWithClaims(8000);
+        runWithRisingClaims(8000);
 
         assertThat(cluster.getStatus(0).missingBlockHeight()).isPositive();
-        assertThat(listSent(BlockRequest.class)).isEmpty();
+        assertThat(listSent(BlockRequest.class)).noneMatch(request -> request.firstHeight() <= 100);
     }
 
     /** After the snapshot, the validator is current or lags without a stall. */
@@ -368,6 +422,16 @@ class SynchronizerRulesTest {
         for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 100) {
             IntStream.range(1, claimedHeights.length).forEach(this::sendClaim);
             cluster.runFor(100);
+        }
+    }
+
+    /** Peers 1 and 2 gain four blocks per second. A positive claim of peer 3, which is queued, gains one in 2.5 s. */
+    private void runWithRisingClaims(int millis) {
+        for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 500) {
+            claimedHeights[1] += 2;
+            claimedHeights[2] += 2;
+            claimedHeights[3] += claimedHeights[3] > 0 && risingStepCount++ % 5 == 0 ? 1 : 0;
+            runWithClaims(500);
         }
     }
 

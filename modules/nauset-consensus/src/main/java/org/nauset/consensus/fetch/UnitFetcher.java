@@ -1,18 +1,14 @@
 package org.nauset.consensus.fetch;
 
-import org.nauset.protocol.genesis.Genesis;
-
-import java.util.stream.IntStream;
-
-import java.util.Comparator;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
@@ -27,6 +23,7 @@ import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CorePorts;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.UnitReference;
 
 /**

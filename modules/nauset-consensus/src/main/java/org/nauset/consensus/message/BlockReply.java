@@ -9,6 +9,7 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.genesis.Genesis;
 
 /**
  * Consecutive blocks from the requested one; the last may be incomplete. Empty if the sender lacks the first.
@@ -18,6 +19,8 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
     private static final int PART_OVERHEAD_BYTES = 512;
 
     private static final int MAX_BATCH_UNIT_BYTES = 96;
+    /** A change has a few records per validator, and ends its epoch. An unsigned one decodes to nine times its size. */
+    private static final int MAX_RECORD_COUNT = 16 * Genesis.MAX_VALIDATOR_COUNT;
 
     /** @param batch empty unless firstEntryIndex is 0; likewise records */
     public record Part(
@@ -33,7 +36,7 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
 
         static Part read(ByteReader reader) {
             Checkpoint checkpoint = Checkpoint.read(reader);
-            Batch batch = Batch.read(reader);
+            Batch batch = Batch.read(reader, MAX_RECORD_COUNT);
             int firstEntryIndex =
                     reader.readCount("firstEntryIndex", checkpoint.header().entryCount());
             int entryCount = reader.readCount("entryCount", checkpoint.header().entryCount() - firstEntryIndex);

@@ -8,6 +8,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -68,6 +69,7 @@ final class BlockDownload extends Download {
         if (partialBlock == null) {
             // The certified header bounds what the further replies may add.
             verifyCheckpoint(cluster, part.checkpoint(), firstHeight);
+            CertifiedBlock.verifyBatch(part.checkpoint().header(), new Batch(part.batch(), part.records()));
             partialBlock = new BlockReply.Part(part.checkpoint(), part.batch(), part.records(), 0, new ArrayList<>());
         }
         long partBytes = 0;

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.control.CancelRecord;
+import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.Digest;
@@ -74,6 +79,19 @@ class PeerMessageTest {
                         SignedHeader.sign(
                                 SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), header.getHeader())),
                 "signature of unit=");
+    }
+
+    @Test
+    void rejectsABlockWithMoreRecordsThanChangesHave() {
+        BlockHeader header = new BlockHeader(1, Digest.ZERO, 0, 0, 0, Digest.ZERO, Digest.ZERO, 0, Digest.ZERO, 0);
+        BlockReply.Part part = new BlockReply.Part(
+                new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])),
+                List.of(),
+                Collections.nCopies(5000, new CancelRecord(0, Signatures.NONE)),
+                0,
+                List.of());
+
+        assertRejected(new BlockReply(0, List.of(part)), "recordCount=5000");
     }
 
     private void assertRejected(PeerMessage message, String expectedText) {

@@ -17,10 +17,14 @@ public record Batch(List<BatchUnit> units, List<ControlRecord> records) {
     private static final int RECORDS_MARKER = -1;
 
     public static Batch read(ByteReader reader) {
+        return read(reader, Integer.MAX_VALUE);
+    }
+
+    public static Batch read(ByteReader reader, int maxRecordCount) {
         List<ControlRecord> records = List.of();
         if (reader.peekInt() == RECORDS_MARKER) {
             reader.readInt();
-            records = reader.readList("recordCount", Integer.MAX_VALUE, ControlRecord::read);
+            records = reader.readList("recordCount", maxRecordCount, ControlRecord::read);
             MalformedException.checkRange("recordCount", records.size(), 1, Integer.MAX_VALUE);
         }
         return new Batch(BatchUnit.readBatch(reader), records);

@@ -24,10 +24,15 @@ public record CertifiedBlock(
     public static CertifiedBlock verifyContent(
             Checkpoint checkpoint, List<BatchUnit> batch, List<ControlRecord> records, List<Entry> entries) {
         BlockHeader header = checkpoint.header();
-        if (!new Batch(batch, records).computeDigest().equals(header.batchDigest())) {
+        verifyBatch(header, new Batch(batch, records));
+        return new CertifiedBlock(checkpoint, batch, records, entries, verifyEntries(header, entries));
+    }
+
+    /** @throws MalformedException unless batch is that of header */
+    public static void verifyBatch(BlockHeader header, Batch batch) {
+        if (!batch.computeDigest().equals(header.batchDigest())) {
             throw new MalformedException("batch at height=" + header.height() + " differs from its checkpoint");
         }
-        return new CertifiedBlock(checkpoint, batch, records, entries, verifyEntries(header, entries));
     }
 
     /** @throws MalformedException unless entries are exactly those of header */

@@ -106,6 +106,10 @@ public final class UnitPayload {
     }
 
     private static @Nullable Envelope decodeOrSkip(Bytes frame, ProtocolParameters parameters, int protocolVersion) {
+        // An exception for each of thousands of tiny frames would occupy an event loop.
+        if (frame.getLength() < Envelope.OVERHEAD_BYTES) {
+            return null;
+        }
         try {
             Envelope envelope = Envelope.decode(frame);
             envelope.checkLimits(parameters, protocolVersion);

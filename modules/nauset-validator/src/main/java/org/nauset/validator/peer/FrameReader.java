@@ -9,13 +9,21 @@ import org.nauset.protocol.encoding.MalformedException;
 /** Splits a byte stream into frames: a 4-byte length, then the content, copied once into an array of its own. */
 final class FrameReader {
     private final IntSupplier maxFrameBytes;
+    private final IntSupplier maxSkippedFrameBytes;
+    private int remainingSkippedBytes;
     private int lengthPrefix;
     private int prefixByteCount;
     private byte @Nullable [] content;
     private int contentByteCount;
 
     FrameReader(IntSupplier maxFrameBytes) {
+        this(maxFrameBytes, () -> 0);
+    }
+
+    /** @param maxSkippedFrameBytes a frame above maxFrameBytes, up to this size, is discarded and read as an empty one */
+    FrameReader(IntSupplier maxFrameBytes, IntSupplier maxSkippedFrameBytes) {
         this.maxFrameBytes = maxFrameBytes;
+        this.maxSkippedFrameBytes = maxSkippedFrameBytes;
     }
 
     /**
@@ -32,14 +40,22 @@ final class FrameReader {
             if (prefixByteCount < Integer.BYTES) {
                 return null;
             }
+            int maxBytes = maxFrameBytes.getAsInt();
             MalformedException.checkRange(
-                    "frameBytes", Integer.toUnsignedLong(lengthPrefix), 0, maxFrameBytes.getAsInt());
-            content = new byte[lengthPrefix];
+                    "frameBytes",
+                    Integer.toUnsignedLong(lengthPrefix),
+                    0,
+                    Math.max(maxBytes, maxSkippedFrameBytes.getAsInt()));
+            remainingSkippedBytes = lengthPrefix > maxBytes ? lengthPrefix : 0;
+            content = new byte[lengthPrefix - remainingSkippedBytes];
         }
+        int skippedBytes = Math.min(input.readableBytes(), remainingSkippedBytes);
+        input.skipBytes(skippedBytes);
+        remainingSkippedBytes -= skippedBytes;
         int copiedBytes = Math.min(input.readableBytes(), content.length - contentByteCount);
         input.readBytes(content, contentByteCount, copiedBytes);
         contentByteCount += copiedBytes;
-        if (contentByteCount < content.length) {
+        if (contentByteCount < content.length || remainingSkippedBytes > 0) {
             return null;
         }
         Bytes frame = Bytes.wrap(content);

@@ -35,8 +35,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     /** 3 s, which covers three retransmissions at a 300 ms round trip. Ticks stop while this process is frozen. */
     private static final int MAX_SILENT_TICKS = 5;
-    /** One minute. Releases the buffer of a frame that never completes, and closes an unused bulk connection. */
-    private static final int MAX_TICKS_WITHOUT_MESSAGE = 100;
+    /** One minute. Releases the buffer of a frame that never completes. */
+    private static final int MAX_PARTIAL_FRAME_TICKS = 100;
     /** Shorter pauses would cost a wake-up per frame. */
     private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -51,13 +51,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final @Nullable PeerLink dialingLink;
 
     private final Runnable onEstablished;
-    private final FrameReader reader = new FrameReader(this::getMaxFrameBytes);
+    private final FrameReader reader = new FrameReader(this::getMaxFrameBytes, this::getMaxSkippedFrameBytes);
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable Channel channel;
     private @Nullable Session session;
     private long roundTripMillis;
     private int silentTickCount;
-    private int ticksWithoutMessage;
+    private int partialFrameTickCount;
+    private long tickCount;
     private boolean hasSentHello;
     private boolean hasNewInput;
     private boolean isResumeScheduled;
@@ -88,6 +89,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** At the last tick, and 0 before the first. */
     long getRoundTripMillis() {
         return roundTripMillis;
+    }
+
+    /** The ticks since it was established. */
+    long getTickCount() {
+        return tickCount;
     }
 
     boolean isEstablished() {
@@ -135,13 +141,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (session == null) {
             return;
         }
+        tickCount++;
         if (getChannel().config().isAutoRead() && ++silentTickCount > MAX_SILENT_TICKS) {
             // A reset frees the kernel's send buffer at once.
             getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
             closeConnection("nothing was received for timeoutMillis=" + MAX_SILENT_TICKS * TICK_MILLIS);
-        } else if (++ticksWithoutMessage > MAX_TICKS_WITHOUT_MESSAGE
-                && (session.link().lane == Lane.BULK || reader.hasPartialFrame())) {
-            closeConnection("no message was completed for timeoutMillis=" + MAX_TICKS_WITHOUT_MESSAGE * TICK_MILLIS);
+        } else if (reader.hasPartialFrame() && ++partialFrameTickCount > MAX_PARTIAL_FRAME_TICKS) {
+            closeConnection("a frame was incomplete for timeoutMillis=" + MAX_PARTIAL_FRAME_TICKS * TICK_MILLIS);
         } else if (getChannel().isActive()) {
             roundTripMillis = SocketTransport.readRoundTripMillis(getChannel());
             session.writer().writeHeartbeatIfIdle();
@@ -234,7 +240,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     private void handleFrame(PeerLink link, Bytes frame) {
         consumeTokens(link, link.frameLimit, 1);
-        if (frame.isEmpty()) {
+        partialFrameTickCount = 0;
+        if (frame.isEmpty() || (link.lane == Lane.BULK && !link.openRequests.acceptFrame(frame))) {
             return;
         }
         VerifiedMessage message = context.frameVerifier().apply(frame);
@@ -243,7 +250,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                     .formatted(message.getMessage().getType(), link.lane));
         }
         link.inboxQueue.addMessage(message, frame.getLength());
-        ticksWithoutMessage = 0;
+        link.peerEpoch = Math.max(link.peerEpoch, message.getEpoch());
         hasNewInput = true;
         if (link.inboxQueue.isFull()) {
             updateReading();
@@ -302,6 +309,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     private int getMaxFrameBytes() {
         return session != null ? session.link().getMaxFrameBytes() : Hello.MAX_FRAME_BYTES;
+    }
+
+    private int getMaxSkippedFrameBytes() {
+        return session != null ? session.link().getMaxSkippedFrameBytes() : 0;
     }
 
     private int getAuthenticatedIndex() {

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.protocol.encoding.Bytes;
 import org.slf4j.Logger;
@@ -31,8 +32,6 @@ final class PeerLink {
     private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Longer than the core waits for a reply. */
     private static final long REPLY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(60);
-    /** Holds any bulk request, and a dealing for the largest committee. */
-    private static final int MAX_UNSOLICITED_BULK_FRAME_BYTES = 68 << 10;
     /** A faulty peer can cause at most one warning per link in this time. */
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -43,6 +42,11 @@ final class PeerLink {
     final PeerEndpoint endpoint;
     final PeerStatistics statistics;
     final LongAdder receivedBytes = new LongAdder();
+    final OpenRequests openRequests = new OpenRequests();
+    /** The newest epoch whose parameters the limits cover. */
+    volatile int limitsEpoch;
+    /** The highest epoch that the peer's frames have claimed. */
+    volatile int peerEpoch;
 
     volatile RateLimit frameLimit;
     volatile RateLimit byteLimit;
@@ -108,7 +112,7 @@ final class PeerLink {
         return peerVersion;
     }
 
-    /** Returns false if the frame was dropped. The bulk lane connects on demand and holds the frame meanwhile. */
+    /** Returns false if the frame was dropped. The bulk lane dials at once and holds the frame meanwhile. */
     boolean enqueueFrame(SendBudget.SharedFrame frame) {
         if (isClosed || (lane == Lane.LIVE && connection == null)) {
             return false;
@@ -128,13 +132,24 @@ final class PeerLink {
         replyDeadlineNanos = System.nanoTime() + REPLY_WINDOW_NANOS;
     }
 
+    void expectReply(long requestId) {
+        expectReply();
+        openRequests.addRequest(requestId);
+    }
+
     int getMaxFrameBytes() {
         boolean isSolicited = replyDeadlineNanos - System.nanoTime() > 0;
         return switch (lane) {
             // An epoch proof holds two control records, each of which fits a unit.
             case LIVE -> isSolicited ? 2 * maxFrameBytes : maxFrameBytes;
-            case BULK -> isSolicited ? maxFrameBytes : MAX_UNSOLICITED_BULK_FRAME_BYTES;
+            case BULK ->
+                isSolicited && !openRequests.isEmpty() ? maxFrameBytes : OpenRequests.MAX_UNSOLICITED_FRAME_BYTES;
         };
+    }
+
+    /** Frames up to this size are skipped if they exceed the limit, which the peer's epoch may have raised. */
+    int getMaxSkippedFrameBytes() {
+        return lane == Lane.LIVE && peerEpoch > limitsEpoch ? PeerMessage.MAX_FRAME_BYTES : 0;
     }
 
     /** Stops reading for pauseNanos, also from a later connection. */

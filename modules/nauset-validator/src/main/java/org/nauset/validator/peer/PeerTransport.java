@@ -17,12 +17,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.MemberNetwork;
 import org.nauset.consensus.port.PeerSet;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.rate.TokenBucket;
 
 /**
@@ -31,6 +34,9 @@ import org.nauset.protocol.rate.TokenBucket;
  * hand-off per event loop and one write per peer.
  */
 public final class PeerTransport implements MemberNetwork, AutoCloseable {
+    /** The end that accepted the live connection dials the bulk lane this much later, so that both rarely dial at once. */
+    private static final int ACCEPTOR_DELAY_TICKS = 5;
+
     private final TransportSettings settings;
     private final Map<Lane, LaneResources> laneResources = new ConcurrentHashMap<>();
     private final Map<Integer, PeerStatistics> statistics = new ConcurrentHashMap<>();
@@ -116,6 +122,9 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
             newPeers.put(peer.memberIndex(), links == null ? createLinks(peer) : updateLinks(links, peer));
         }
         peers = newPeers.buildOrThrow();
+        int newestEpoch =
+                peerSet.committees().stream().mapToInt(Committee::epoch).max().orElseThrow();
+        streamLinks().forEach(link -> link.limitsEpoch = newestEpoch);
         removedPeers.values().stream()
                 .flatMap(LinkPair::streamLinks)
                 .forEach(link -> link.closeLink("the peer is no member"));
@@ -131,7 +140,7 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
         LinkPair links = peers.get(peerIndex);
         if (links != null) {
-            enqueueFrame(links, message.getType(), createFrame(message, encoded));
+            enqueueFrame(links, message, createFrame(message, encoded));
         }
     }
 
@@ -144,7 +153,7 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
         SendBudget.SharedFrame frame = createFrame(message, encoded);
         for (LinkPair links : peers.values()) {
             if (memberIndexes.get(links.live().peerIndex)) {
-                enqueueFrame(links, message.getType(), frame);
+                enqueueFrame(links, message, frame);
             }
         }
     }
@@ -302,14 +311,17 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
         return getResources(Lane.getForMessage(message)).sendBudget().createFrame(encoded);
     }
 
-    private void enqueueFrame(LinkPair links, PeerMessage.Type type, SendBudget.SharedFrame frame) {
+    private void enqueueFrame(LinkPair links, PeerMessage message, SendBudget.SharedFrame frame) {
+        PeerMessage.Type type = message.getType();
         if (!links.live().getPeerVersion().supportsType(type)) {
             return;
         }
         PeerLink link = type.isBulk() ? links.bulk() : links.live();
-        if (type == PeerMessage.Type.BLOCK_REQUEST
-                || type == PeerMessage.Type.SNAPSHOT_REQUEST
-                || type == PeerMessage.Type.EPOCH_PROOF_REQUEST) {
+        if (message instanceof BlockRequest request) {
+            link.expectReply(request.requestId());
+        } else if (message instanceof SnapshotRequest request) {
+            link.expectReply(request.requestId());
+        } else if (type == PeerMessage.Type.EPOCH_PROOF_REQUEST) {
             link.expectReply();
         } else if (type == PeerMessage.Type.BLOCK_REPLY || type == PeerMessage.Type.SNAPSHOT_REPLY) {
             // Delaying the peer's next request, rather than this reply, also limits disk reads and queued bytes.
@@ -330,8 +342,19 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
             if (connection != null && connection.getEventLoop().inEventLoop()) {
                 link.closeIfKeyIsReplaced();
                 connection.handleTick();
+                if (link.lane == Lane.LIVE) {
+                    openBulkLane(link.peerIndex, connection);
+                }
             }
         });
+    }
+
+    /** Keeps the bulk lane open beside the live one, because the end that needs blocks may be unable to dial. */
+    private void openBulkLane(int peerIndex, PeerConnection liveConnection) {
+        PeerLink bulk = findLink(peerIndex, Lane.BULK);
+        if (bulk != null && (liveConnection.isDialed() || liveConnection.getTickCount() > ACCEPTOR_DELAY_TICKS)) {
+            bulk.dialPeer();
+        }
     }
 
     private Stream<PeerLink> streamLinks() {

@@ -19,7 +19,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.nauset.consensus.message.EpochFrame;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -81,6 +84,50 @@ class PeerInputTest {
         server.waitForMessage(2, new RecoveryRequest(5));
         assertThat(server.messages).hasSize(1);
         assertThat(server.transport.getStatistics(2).getConnectionCount()).isEqualTo(honestConnectionCount);
+    }
+
+    @Test
+    void eachRequestAdmitsOneLargeReply() throws Exception {
+        SSLSocket socket = cluster.openLane(1, address, Lane.BULK);
+        server.sendMessage(1, new SnapshotRequest(7, 0));
+        PeerMessage reply = new SnapshotReply(7, null, Bytes.wrap(new byte[100_000]));
+        socket.getOutputStream().write(encodeFrame(reply.encode()));
+        server.waitForMessage(1, reply);
+
+        socket.getOutputStream().write(HexFormat.of().parseHex("00100000"));
+
+        readUntilClosed(socket);
+        assertThat(server.transport.getStatistics(1).getMalformedFrameCount()).isOne();
+    }
+
+    @Test
+    void replyToNoRequestIsNotDecoded() throws Exception {
+        SSLSocket socket = cluster.openLane(1, address, Lane.BULK);
+        server.sendMessage(1, new SnapshotRequest(7, 0));
+        Bytes truncatedReply = new SnapshotReply(8, null, Bytes.EMPTY).encode().slice(0, 1 + Long.BYTES);
+        socket.getOutputStream().write(encodeFrame(truncatedReply));
+        socket.getOutputStream().write(encodeFrame(new SnapshotRequest(9, 0).encode()));
+        server.waitForMessage(1, new SnapshotRequest(9, 0));
+
+        socket.getOutputStream().write(encodeFrame(new SnapshotReply(8, null, Bytes.wrap(new byte[100_000])).encode()));
+
+        readUntilClosed(socket);
+        server.pollInputs();
+        assertThat(server.messages).hasSize(1);
+        assertThat(server.transport.getStatistics(1).getMalformedFrameCount()).isOne();
+    }
+
+    /** That epoch may have raised max_unit_bytes, and the link must carry its proof. */
+    @Test
+    void oversizedFrameFromAnUnknownEpochIsSkipped() throws Exception {
+        SSLSocket socket = cluster.openLane(1, address, Lane.LIVE);
+        socket.getOutputStream().write(encodeFrame(new EpochFrame(1, new RecoveryRequest(1).encode()).encode()));
+
+        socket.getOutputStream().write(encodeFrame(Bytes.wrap(new byte[5 << 20])));
+        socket.getOutputStream().write(encodeFrame(new RecoveryRequest(2).encode()));
+
+        server.waitForMessage(1, new RecoveryRequest(2));
+        assertThat(server.transport.getStatistics(1).getMalformedFrameCount()).isZero();
     }
 
     @Test

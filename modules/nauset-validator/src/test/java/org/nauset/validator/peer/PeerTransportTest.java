@@ -149,6 +149,23 @@ class PeerTransportTest {
     }
 
     @Test
+    void bulkRequestReachesAPeerThatCannotBeDialed() {
+        Node server = cluster.startNode(0);
+        Node moved = startDialOnlyNode(3);
+        PeerMessage request = createBulkRequest(1);
+
+        waitUntil("the request arrives", () -> {
+            server.sendMessage(3, request);
+            moved.pollInputs();
+            return moved.messages.contains(new Received(0, request));
+        });
+
+        PeerMessage reply = createBulkReply(1, 3_000_001);
+        moved.sendMessage(0, reply);
+        server.waitForMessage(3, reply);
+    }
+
+    @Test
     void replacesASilentConnection() throws Exception {
         Node server = cluster.startNode(0);
         try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(0))) {

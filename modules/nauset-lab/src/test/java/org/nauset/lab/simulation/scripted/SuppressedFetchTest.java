@@ -53,7 +53,8 @@ class SuppressedFetchTest {
     }
 
     private static boolean isUnitOfRound(Delivery delivery, long round) {
-        return delivery.message() instanceof UnitMessage message && message.unit().getHeader().round() == round;
+        return delivery.message() instanceof UnitMessage message
+                && message.unit().getHeader().round() == round;
     }
 
     private static boolean isLiarsCheckpointData(Delivery delivery) {

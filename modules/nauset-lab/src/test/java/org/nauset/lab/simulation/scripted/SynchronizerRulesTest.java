@@ -134,7 +134,8 @@ class SynchronizerRulesTest {
         runWithRisingClaims(1000);
 
         assertThat(listSent(SnapshotRequest.class).isEmpty()).isNotEqualTo(isRequested);
-        assertThat(listSent(BlockRequest.class).stream().anyMatch(request -> request.firstHeight() > Math.max(40, claimedHeights[3])))
+        assertThat(listSent(BlockRequest.class).stream()
+                        .anyMatch(request -> request.firstHeight() > Math.max(40, claimedHeights[3])))
                 .isEqualTo(isRequested);
     }
 

@@ -49,6 +49,8 @@ import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.ResharingMessage;
+import org.nauset.consensus.message.SignerQuery;
+import org.nauset.consensus.message.SignerReport;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.StoredHeights;
@@ -211,7 +213,8 @@ public final class ConsensusCore implements EpochCore {
 
     @Override
     public void handleMessage(int peer, VerifiedMessage verified) {
-        if (forks.isMuted(peer)) {
+        // A muted peer must be able to recover its signing record, or no change could reinstate it.
+        if (forks.isMuted(peer) && !(verified.getMessage() instanceof RecoveryRequest)) {
             return;
         }
         switch (verified.getMessage()) {
@@ -244,7 +247,9 @@ public final class ConsensusCore implements EpochCore {
             case BlockRequest request -> syncServer.handleBlockRequest(peer, request);
             case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
             case StoredHeights report -> historyReports.handleReport(peer, report);
-            case SnapshotRequest request -> syncServer.handleSnapshotRequest(peer, request);
+            case SignerQuery query -> maintenance.handleQuery(peer, query);
+            case SignerReport report -> maintenance.handleReport(peer, report);
+            case SnapshotRequest request -> syncServer.handleSnapshotRequest(peer, request, Long.MAX_VALUE);
             case SnapshotReply reply -> synchronizer.handleSnapshotReply(peer, reply);
             // The EpochRunner handles these.
             case EpochProofRequest _, EpochProofReply _ -> {}
@@ -300,6 +305,7 @@ public final class ConsensusCore implements EpochCore {
     public void stop() {
         context.outbox().flushMessages();
         ownEnvelopes.endEpoch();
+        maintenance.handleStop();
     }
 
     @Override
@@ -387,6 +393,7 @@ public final class ConsensusCore implements EpochCore {
     private void admitOwnUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
         recovery.observeHeader(unit.unit().signedHeader());
         admission.admitOwnUnit(unit, strongParentDigests, location);
+        maintenance.handleOwnUnit();
     }
 
     private void requestPendingRetry() {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.context.CoreContext;
@@ -14,6 +15,7 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.message.VerifiedMessage;
@@ -23,6 +25,7 @@ import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.sync.HeldUnits;
 import org.nauset.consensus.sync.HistoryReports;
@@ -35,7 +38,10 @@ import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.UnitReference;
 
-/** The core of a validator that does not vote in its epoch. It downloads blocks from the committee, and signs nothing. */
+/**
+ * The core of a validator that does not vote in its epoch. It downloads blocks from the committee, and signs nothing. A member
+ * that has lost its signing record recovers it here, so that it can vote as soon as a change gives it shares.
+ */
 public final class FollowerCore implements EpochCore {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
 
@@ -48,12 +54,23 @@ public final class FollowerCore implements EpochCore {
     private final HistoryReports historyReports;
     private final Synchronizer synchronizer;
     private final MaintenanceCheck maintenance;
+    private final @Nullable RecoveryProtocol recovery;
     private final boolean isRetired;
+    private final boolean hasEarlierChain;
 
-    /** @param isRetired true for a removed validator, to which peers serve no further block */
+    /**
+     * @param isRetired true for a removed validator, to which peers serve no further block
+     * @param earlierChain the chain of an earlier epoch, if a retired validator has not obtained that epoch's last block
+     */
     public FollowerCore(
-            ClusterContext cluster, CoreSettings settings, CorePorts ports, Ledger ledger, boolean isRetired) {
+            ClusterContext cluster,
+            CoreSettings settings,
+            CorePorts ports,
+            Ledger ledger,
+            boolean isRetired,
+            @Nullable BlockChain earlierChain) {
         this.isRetired = isRetired;
+        hasEarlierChain = earlierChain != null;
         context = new CoreContext(cluster, settings, null, ports, new PeerOutbox(ports.network(), ports.clock()));
         Committee committee = cluster.getCommittee();
         state = new ReplicatedState(cluster.getEpoch(), ledger);
@@ -61,8 +78,16 @@ public final class FollowerCore implements EpochCore {
         graph = new UnitGraph(committee, state.getHistory(), ports.store(), 0);
         EnvelopeVerification verification =
                 new EnvelopeVerification(committee, settings, graph, ledger.getRegistry(), context.outbox(), ports);
-        chain = new BlockChain(context, state, graph, verification, new BitSet(), new ChainListener());
+        chain = earlierChain != null
+                ? earlierChain
+                : new BlockChain(context, state, graph, verification, new BitSet(), new ChainListener());
         signing = new SigningState(ports.store());
+        // The peers of an epoch answer only its members.
+        recovery = context.getOwnIndex() >= 0
+                        && signing.getEpoch() == committee.epoch()
+                        && !signing.isConfirmed(Long.MAX_VALUE)
+                ? new RecoveryProtocol(context, signing, graph)
+                : null;
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
         maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, _ -> false);
@@ -76,7 +101,9 @@ public final class FollowerCore implements EpochCore {
 
     @Override
     public void start() {
-        chain.replayStore();
+        if (!hasEarlierChain) {
+            chain.replayStore();
+        }
         synchronizer.start();
     }
 
@@ -92,6 +119,7 @@ public final class FollowerCore implements EpochCore {
             case StoredHeights report -> historyReports.handleReport(peer, report);
             case BlockReply reply -> synchronizer.handleBlockReply(peer, reply);
             case SnapshotReply reply -> synchronizer.handleSnapshotReply(peer, reply);
+            case RecoveryReply reply when recovery != null -> recovery.handleReply(peer, reply);
             default -> {}
         }
     }
@@ -99,19 +127,23 @@ public final class FollowerCore implements EpochCore {
     @Override
     public long runStep() {
         ValidatorStore store = context.ports().store();
-        store.setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
+        if (!hasEarlierChain) {
+            store.setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
+        }
         store.runMaintenance(context.getNowMillis());
         maintenance.refreshStatusIfDue(/* isMuted= */ false);
         if (isRetired) {
             return context.getNowMillis() + MAINTENANCE_INTERVAL_MILLIS;
         }
-        long deadlineMillis = synchronizer.runStep();
+        long deadlineMillis = Math.min(synchronizer.runStep(), recovery == null ? Long.MAX_VALUE : recovery.runStep());
         context.outbox().flushIfDue();
         return Math.min(deadlineMillis, context.outbox().getDeadlineMillis());
     }
 
     @Override
-    public void stop() {}
+    public void stop() {
+        maintenance.handleStop();
+    }
 
     @Override
     public BlockChain getChain() {

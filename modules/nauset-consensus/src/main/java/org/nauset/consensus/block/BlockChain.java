@@ -214,9 +214,22 @@ public final class BlockChain {
         return true;
     }
 
-    /** True if height is above the decided one, or its block is built here and not yet certified. */
+    /** Takes a verified checkpoint, and ignores it unless its block is the next one and is built here. */
+    public void offerCheckpoint(Checkpoint checkpoint) {
+        CheckpointExchange.OpenBlock built =
+                checkpoints.findBlock(checkpoint.header().height());
+        if (built != null && built.header.height() == getCertifiedHeight() + 1) {
+            ChainConflicts.checkOwnHeader(built.header, checkpoint.header());
+            certifyBuiltBlock(built, checkpoint);
+        }
+    }
+
+    /** True if height is above the decided one or the epoch's last, or its block is built here and not yet certified. */
     public boolean canInstallSnapshot(long height) {
-        return height > getDecidedHeight() || checkpoints.findBlock(height) != null;
+        // The decided height includes the discarded batches above the epoch's last block.
+        boolean hasBuiltLastBlock = state.isEpochComplete() && hashingDrafts.isEmpty();
+        return height > (hasBuiltLastBlock ? builtTip.height() : getDecidedHeight())
+                || checkpoints.findBlock(height) != null;
     }
 
     /** Jumps to a verified snapshot at a height that {@link #canInstallSnapshot} accepts. */

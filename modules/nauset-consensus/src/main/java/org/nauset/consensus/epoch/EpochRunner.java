@@ -2,9 +2,12 @@ package org.nauset.consensus.epoch;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ConsensusCore;
+import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.EpochEnd;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -22,6 +25,7 @@ import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.block.Snapshot;
@@ -53,6 +57,9 @@ public final class EpochRunner {
     /** Between two cores, retention must still be able to free a full disk. */
     private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
 
+    private static final long KEY_DIRECTORY_RETRY_MILLIS = 1000;
+    private static final long WARNING_INTERVAL_MILLIS = 30_000;
+
     private final Genesis genesis;
     private final SignatureSchemes schemes;
     private final RunnerPorts ports;
@@ -68,6 +75,12 @@ public final class EpochRunner {
     // The inputs of the directory's latest update.
     private int publishedEpoch;
     private long publishedCounter;
+
+    /** Repeats the write that the key directory has refused. No core runs meanwhile. */
+    private @Nullable Runnable pendingRetry;
+
+    private long retryMillis;
+    private long nextWarningMillis = Long.MIN_VALUE;
 
     /**
      * Reads the stored proofs.
@@ -107,12 +120,19 @@ public final class EpochRunner {
 
     /** Rebuilds the state from the store, which must have been synced since it was opened. */
     public void start() {
-        startSession(prepareEpoch(storedCluster));
-        for (EpochEnd end; (end = getSession().core.getChain().findEnd()) != null; ) {
+        startStoredEpoch(storedCluster);
+        for (EpochEnd end;
+                !getSession().isStopped() && (end = getSession().core.getChain().findEnd()) != null; ) {
+            try {
+                proofs.addProof(Objects.requireNonNull(end.proof()));
+            } catch (SecretStoreException exception) {
+                // The first step repeats the write.
+                warnOfKeyDirectory(exception);
+                return;
+            }
             getSession().stop();
-            proofs.addProof(Objects.requireNonNull(end.proof()));
             ports.store().saveSnapshot(end.snapshot());
-            startSession(prepareEpoch(createCluster(end.nextEpoch())));
+            startStoredEpoch(createCluster(end.nextEpoch()));
         }
     }
 
@@ -154,12 +174,16 @@ public final class EpochRunner {
         long deadlineMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
         if (current.isStopped()) {
             ports.store().runMaintenance(nowMillis);
+            Runnable retry = pendingRetry;
+            if (retry != null && nowMillis >= retryMillis) {
+                pendingRetry = null;
+                retry.run();
+            }
         } else {
             deadlineMillis = current.runStep();
             stopSessionIfEnded(current);
         }
-        if (getNewestEpoch() != publishedEpoch
-                || current.core.getChain().getCertifiedChange().counter() != publishedCounter) {
+        if (getNewestEpoch() != publishedEpoch || current.getCertifiedChange().counter() != publishedCounter) {
             publishPeers();
         }
         return Math.min(deadlineMillis, Math.min(followers.runStep(current), proofExchange.sendRequestIfDue()));
@@ -247,6 +271,10 @@ public final class EpochRunner {
     private void stopSessionIfEnded(EpochSession current) {
         EpochEnd end = current.core.getChain().findEnd();
         if (end == null) {
+            if (current.isEndUnobtainable()) {
+                current.stop();
+                retireWithoutLastBlock(current.core.getChain());
+            }
             return;
         }
         EpochProof proof = end.proof();
@@ -255,7 +283,7 @@ public final class EpochRunner {
             enterEpoch(end);
         } else if (proof != null) {
             current.stop();
-            ports.tasks().runTask(TaskRunner.Priority.CRITICAL, () -> proofs.addProof(proof), _ -> enterEpoch(end));
+            writeKeyDirectory(() -> proofs.addProof(proof), _ -> enterEpoch(end));
         }
     }
 
@@ -263,11 +291,62 @@ public final class EpochRunner {
     private void enterEpoch(EpochEnd end) {
         ports.store().saveSnapshot(end.snapshot());
         ports.store()
-                .requestSync(() -> ports.tasks()
-                        .runTask(
-                                TaskRunner.Priority.CRITICAL,
-                                () -> prepareEpoch(createCluster(end.nextEpoch())),
-                                this::replaceSession));
+                .requestSync(() -> writeKeyDirectory(
+                        () -> prepareEpoch(createCluster(end.nextEpoch())),
+                        prepared -> replaceSession(prepared, null)));
+    }
+
+    private void retireWithoutLastBlock(BlockChain chain) {
+        int epoch = getNewestEpoch();
+        LOGGER.info(
+                "this validator has been removed, and no peer supplies the block after certifiedHeight={}; it retires without the remaining blocks",
+                chain.getCertifiedHeight());
+        writeKeyDirectory(() -> prepareEpoch(createCluster(epoch)), prepared -> replaceSession(prepared, chain));
+    }
+
+    /** If the entered epoch cannot be recorded, the validator starts without its keys, and gets them once it can. */
+    private void startStoredEpoch(ClusterContext cluster) {
+        try {
+            startSession(prepareEpoch(cluster), null);
+        } catch (SecretStoreException exception) {
+            startSession(new EpochSession.PreparedEpoch(cluster, null), null);
+            // A second core could not replay blocks that the shared ledger has applied. None is stored before the
+            // record.
+            if (getSession().core.getChain().getCertifiedHeight()
+                    > cluster.getEpoch().startHeight()) {
+                throw exception;
+            }
+            warnOfKeyDirectory(exception);
+            getSession().stop();
+            writeKeyDirectory(() -> prepareEpoch(cluster), prepared -> replaceSession(prepared, null));
+        }
+    }
+
+    /** Runs write on a worker until the key directory accepts it. It may share a full disk, or be read-only. */
+    private <T> void writeKeyDirectory(Supplier<T> write, Consumer<T> onResult) {
+        Supplier<Runnable> attempt = () -> {
+            try {
+                T result = write.get();
+                return () -> onResult.accept(result);
+            } catch (SecretStoreException exception) {
+                return () -> {
+                    warnOfKeyDirectory(exception);
+                    retryMillis = ports.clock().getMonotonicMillis() + KEY_DIRECTORY_RETRY_MILLIS;
+                    pendingRetry = () -> writeKeyDirectory(write, onResult);
+                };
+            }
+        };
+        ports.tasks().runTask(TaskRunner.Priority.CRITICAL, attempt, Runnable::run);
+    }
+
+    private void warnOfKeyDirectory(SecretStoreException exception) {
+        long nowMillis = ports.clock().getMonotonicMillis();
+        if (nowMillis >= nextWarningMillis) {
+            nextWarningMillis = nowMillis + WARNING_INTERVAL_MILLIS;
+            LOGGER.warn(
+                    "this validator enters the next epoch once its epoch key directory is writable: {}",
+                    exception.getMessage());
+        }
     }
 
     private ClusterContext createCluster(int epoch) {
@@ -291,11 +370,11 @@ public final class EpochRunner {
         return new EpochSession.PreparedEpoch(cluster, keys);
     }
 
-    private void replaceSession(EpochSession.PreparedEpoch prepared) {
+    private void replaceSession(EpochSession.PreparedEpoch prepared, @Nullable BlockChain earlierChain) {
         EpochSession previous = getSession();
         context.envelopes()
                 .changeCommittee(previous.getCommittee(), prepared.cluster().getCommittee());
-        startSession(prepared);
+        startSession(prepared, earlierChain);
         if (previous.core instanceof ConsensusCore previousCore
                 && getSession().core instanceof ConsensusCore core
                 && hasBuiltEnd(previous)) {
@@ -312,11 +391,13 @@ public final class EpochRunner {
         return Objects.requireNonNull(ended.core.getChain().findEnd()).proof() != null;
     }
 
-    private void startSession(EpochSession.PreparedEpoch prepared) {
-        ports.store().selectEpoch(prepared.cluster().getCommittee());
-        context.ledger().enterEpoch(prepared.cluster());
+    private void startSession(EpochSession.PreparedEpoch prepared, @Nullable BlockChain earlierChain) {
+        if (earlierChain == null) {
+            ports.store().selectEpoch(prepared.cluster().getCommittee());
+            context.ledger().enterEpoch(prepared.cluster());
+        }
         directory.clearForkers();
-        EpochSession started = new EpochSession(context, prepared);
+        EpochSession started = new EpochSession(context, prepared, earlierChain);
         session = started;
         started.core.start();
         publishPeers();
@@ -332,7 +413,7 @@ public final class EpochRunner {
 
     private void publishPeers() {
         EpochChain epochs = proofs.getChain();
-        ChangeState change = getSession().core.getChain().getCertifiedChange();
+        ChangeState change = getSession().getCertifiedChange();
         publishedEpoch = epochs.getNewest().getNumber();
         publishedCounter = change.counter();
         directory.updatePeers(epochs, getSession().getNumber(), change);

@@ -46,8 +46,12 @@ final class EpochSession implements TaskRunner {
     private boolean isErasureRequested;
     private boolean isStopped;
 
-    /** The store must have selected the epoch, and its newest snapshot must be of the epoch. */
-    EpochSession(RunnerContext context, PreparedEpoch prepared) {
+    /**
+     * The store must have selected the epoch, and its newest snapshot must be of the epoch.
+     *
+     * @param earlierChain null, except for a retired validator whose store stays in the earlier epoch of that chain
+     */
+    EpochSession(RunnerContext context, PreparedEpoch prepared, @Nullable BlockChain earlierChain) {
         this.context = context;
         ClusterContext cluster = prepared.cluster();
         epoch = cluster.getEpoch();
@@ -65,11 +69,14 @@ final class EpochSession implements TaskRunner {
         CorePorts corePorts = context.createCorePorts(epoch.committee(), this);
         otherSources = new OtherEpochSources(context, this, cluster);
         SigningState signing = new SigningState(ports.store());
+        if (earlierChain == null) {
+            signing.enterEpoch(epoch, context.proofs().getChain());
+        }
         if (prepared.keys() == null || signing.getEpoch() > getNumber()) {
             decorator = CoreDecorator.NONE;
-            core = new FollowerCore(cluster, settings, corePorts, context.ledger(), isRemovedFrom(epoch.committee()));
+            core = new FollowerCore(
+                    cluster, settings, corePorts, context.ledger(), isRemovedFrom(epoch.committee()), earlierChain);
         } else {
-            signing.enterEpoch(epoch, context.proofs().getChain());
             decorator = votingDecorator;
             core = new ConsensusCore(
                     cluster,
@@ -138,12 +145,9 @@ final class EpochSession implements TaskRunner {
 
     /** Returns when to call it again. */
     long runStep() {
-        long deadlineMillis = core.runStep();
-        if (!isRetired()) {
-            deadlineMillis = Math.min(deadlineMillis, otherSources.runStep());
-        }
+        long deadlineMillis = Math.min(core.runStep(), otherSources.runStep());
         BlockChain chain = core.getChain();
-        ChangeState change = chain.getCertifiedChange();
+        ChangeState change = getCertifiedChange();
         if (!change.equals(syncedChange)) {
             syncedChange = change;
             if (!change.equals(ChangeState.INITIAL)) {
@@ -164,12 +168,24 @@ final class EpochSession implements TaskRunner {
         core.stop();
     }
 
+    /** True for a removed validator that has to retire without its epoch's last block. */
+    boolean isEndUnobtainable() {
+        return isRetired() && otherSources.isEpochEndUnobtainable();
+    }
+
+    /** A retired validator sees no change of its epoch, and its chain may be that of an earlier one. */
+    ChangeState getCertifiedChange() {
+        return isRemovedFrom(epoch.committee())
+                ? ChangeState.INITIAL
+                : core.getChain().getCertifiedChange();
+    }
+
     EpochStatus getStatus() {
-        return new EpochStatus(epoch, getRole(), core.getChain().getCertifiedChange(), isUnconfirmed());
+        return new EpochStatus(epoch, getRole(), getCertifiedChange(), isUnconfirmed());
     }
 
     private EpochStatus.Role getRole() {
-        StartRecord start = core.getChain().getCertifiedChange().start();
+        StartRecord start = getCertifiedChange().start();
         if (isRetired()) {
             return EpochStatus.Role.RETIRED;
         } else if (findPeerIndex(context.ownMemberIndex()) < 0) {
@@ -182,7 +198,7 @@ final class EpochSession implements TaskRunner {
                 : EpochStatus.Role.VOTING;
     }
 
-    private boolean isRetired() {
+    boolean isRetired() {
         return isRemovedFrom(context.proofs().getChain().getNewest().committee());
     }
 
@@ -205,11 +221,12 @@ final class EpochSession implements TaskRunner {
 
     private @Nullable String findReadinessObstacle(Committee next) {
         CoreStatus status = core.getStatus();
-        // An observing or muted member cannot recover in this epoch, and already counts among the faulty ones.
-        boolean mustBeConfirmed = getRole() == EpochStatus.Role.JOINING
-                || (isVoting() && !status.maintenance().isMuted());
-        if (mustBeConfirmed && isUnconfirmed()) {
+        // A validator that recovers in the next epoch needs a quorum of others there, so it must not count as ready.
+        if (isUnconfirmed()) {
             return "its signing record is missing or is being recovered";
+        }
+        if (status.phase() == CoreStatus.Phase.STARTING) {
+            return "too few peers have answered since its start to show whether its signing record is stale";
         }
         if (status.clusterHeight() > status.certifiedHeight() + MAX_READY_LAG_BLOCKS) {
             return "it is more than blockCount=" + MAX_READY_LAG_BLOCKS + " behind the cluster";

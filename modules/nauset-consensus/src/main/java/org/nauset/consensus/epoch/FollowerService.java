@@ -51,10 +51,11 @@ final class FollowerService {
         }
     }
 
-    /** A removed member gets no snapshot, because the newest one shows the later activity of all gateways. */
+    /** A removed member gets no snapshot above its last block, because that shows the later activity of all gateways. */
     void handleSnapshotRequest(int memberIndex, SnapshotRequest request) {
-        if (!directory.isRemoved(memberIndex) && !directory.isMuted(memberIndex)) {
-            getServer().handleSnapshotRequest(memberIndex, request);
+        long lastHeight = directory.getLastReadableHeight(memberIndex);
+        if (lastHeight > 0 && !directory.isMuted(memberIndex)) {
+            getServer().handleSnapshotRequest(memberIndex, request, lastHeight);
         }
     }
 
@@ -66,12 +67,12 @@ final class FollowerService {
             nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
             directory.getMemberIndexes().forEach(memberIndex -> sendStatus(memberIndex, session));
         } else if (chain.getCertifiedHeight() > announcedHeight
-                && chain.getCertifiedChange().start() != null) {
+                && session.getCertifiedChange().start() != null) {
             // The next epoch's first quorum may need the joining validators, so they learn of each block at once.
             // The announcers rotate, which saves statuses and keeps the nearest one from serving every block.
             int announcerStride = Math.max(1, session.getCommittee().getValidatorCount() / ANNOUNCER_COUNT);
             long rotation = chain.getCertifiedHeight() + ownIndex;
-            chain.getCertifiedChange().getStart().proposal().committee().members().stream()
+            session.getCertifiedChange().getStart().proposal().committee().members().stream()
                     .filter(member -> session.isVoting() && session.findPeerIndex(member.memberIndex()) < 0)
                     .filter(member -> (rotation + member.memberIndex()) % announcerStride == 0)
                     .forEach(member -> sendStatus(member.memberIndex(), session));
@@ -82,7 +83,8 @@ final class FollowerService {
 
     /** The status claims every unit and fork proof, so that its recipient repeats none. */
     void sendStatus(int memberIndex, EpochSession session) {
-        if (memberIndex == ownIndex || (session.isVoting() && session.findPeerIndex(memberIndex) >= 0)) {
+        if (memberIndex == ownIndex
+                || (session.isVoting() && !session.isStopped() && session.findPeerIndex(memberIndex) >= 0)) {
             return;
         }
         BlockChain chain = session.core.getChain();

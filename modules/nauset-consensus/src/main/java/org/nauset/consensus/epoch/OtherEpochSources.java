@@ -1,5 +1,6 @@
 package org.nauset.consensus.epoch;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
@@ -8,15 +9,20 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.sync.OtherEpochSync;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.control.Epoch;
 
 /**
- * Supplies what a session's own committee cannot. A validator that is epochs behind gets a snapshot from the newest committee,
- * because too few members of its own may remain to confirm one. A current validator gets the blocks that only departed members hold.
+ * Supplies what a session's own committee cannot. A validator that is epochs behind gets a snapshot or blocks from the newest
+ * committee, because too few members of its own may remain, and a new member may be the only holder of the last block.
+ * A current validator gets the blocks that only departed members hold.
  */
 final class OtherEpochSources {
     /** The own committee normally ends the lag within this time. */
-    private static final long SNAPSHOT_DELAY_MILLIS = 3000;
+    private static final long DOWNLOAD_DELAY_MILLIS = 3000;
+
+    /** A removed validator that has received no block for this long retires without the remaining ones. */
+    private static final long RETIREMENT_TIMEOUT_MILLIS = 20_000;
 
     private final RunnerContext context;
     private final EpochSession session;
@@ -49,17 +55,42 @@ final class OtherEpochSources {
         long nowMillis = context.ports().clock().getMonotonicMillis();
         int newestEpoch = context.proofs().getChain().getNewest().getNumber();
         if (newestEpoch > session.getNumber()) {
-            return nowMillis < currentMillis + SNAPSHOT_DELAY_MILLIS
-                    ? currentMillis + SNAPSHOT_DELAY_MILLIS
-                    : getSync(newestEpoch).downloadSnapshot();
+            return downloadEpochEnd(nowMillis, newestEpoch);
         }
         currentMillis = nowMillis;
         BackfillStatus backfill = session.core.getBackfillStatus();
         return newestEpoch > 0
+                        && !session.isRetired()
                         && backfill.missingHeights().isEmpty()
                         && !backfill.unobtainableHeights().isEmpty()
                 ? getSync(newestEpoch - 1).downloadHistory()
                 : Long.MAX_VALUE;
+    }
+
+    /** True if the newest epoch has ordered, so that nobody needs this one's votes, and no peer supplies the next block. */
+    boolean isEpochEndUnobtainable() {
+        long stalledSinceMillis =
+                Math.max(currentMillis, session.core.getChain().getCertifiedMillis());
+        return sync != null
+                && sync.getCommittee().epoch() > session.getNumber()
+                && sync.hasEpochOrdered()
+                && context.ports().clock().getMonotonicMillis() >= stalledSinceMillis + RETIREMENT_TIMEOUT_MILLIS;
+    }
+
+    private long downloadEpochEnd(long nowMillis, int newestEpoch) {
+        // The proof is durable before the block, so after a power loss it may hold the only copy of the checkpoint.
+        Checkpoint last =
+                context.proofs().getChain().getProofs().get(session.getNumber()).checkpoint();
+        if (!context.ports().store().isFull()) {
+            session.core.getChain().offerCheckpoint(last);
+        }
+        if (nowMillis < currentMillis + DOWNLOAD_DELAY_MILLIS) {
+            return currentMillis + DOWNLOAD_DELAY_MILLIS;
+        }
+        OtherEpochSync newest = getSync(newestEpoch);
+        List<Integer> memberIndexes = newest.getCommittee().listMemberIndexes();
+        return newest.downloadEpochEnd(
+                last.header().height(), peer -> session.findPeerIndex(memberIndexes.get(peer)) < 0);
     }
 
     private OtherEpochSync getSync(int epochNumber) {

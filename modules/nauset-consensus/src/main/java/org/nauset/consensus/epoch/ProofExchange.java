@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.nauset.consensus.message.EpochProofReply;
 import org.nauset.consensus.message.EpochProofRequest;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochProof;
@@ -23,6 +24,8 @@ final class ProofExchange {
     /** With 50 kB and 10 ms of verification per proof, it also bounds what liars can cost. */
     private static final long REQUEST_INTERVAL_MILLIS = 100;
 
+    private static final long WRITE_RETRY_MILLIS = 3000;
+
     private final StoredProofs proofs;
     private final RunnerPorts ports;
 
@@ -32,6 +35,9 @@ final class ProofExchange {
     private final BitSet askedPeers = new BitSet();
     private final Map<Integer, Long> nextReplyMillis = new HashMap<>();
     private long nextRequestMillis;
+
+    /** No proof is requested before this time, because the key directory has refused the last one. */
+    private long retryMillis = Long.MIN_VALUE;
 
     ProofExchange(StoredProofs proofs, RunnerPorts ports) {
         this.proofs = proofs;
@@ -63,7 +69,14 @@ final class ProofExchange {
         if (askedPeers.get(memberIndex)) {
             askedPeers.clear(memberIndex);
             ports.tasks()
-                    .runTask(TaskRunner.Priority.BACKGROUND, () -> tryAddProof(memberIndex, reply.proof()), _ -> {});
+                    .runTask(
+                            TaskRunner.Priority.BACKGROUND,
+                            () -> tryAddProof(memberIndex, reply.proof()),
+                            isStoreWritable -> {
+                                if (!isStoreWritable) {
+                                    retryMillis = ports.clock().getMonotonicMillis() + WRITE_RETRY_MILLIS;
+                                }
+                            });
         }
     }
 
@@ -74,6 +87,7 @@ final class ProofExchange {
             return Long.MAX_VALUE;
         }
         long nowMillis = ports.clock().getMonotonicMillis();
+        nextRequestMillis = Math.max(nextRequestMillis, retryMillis);
         if (nowMillis >= nextRequestMillis) {
             nextRequestMillis = nowMillis + REQUEST_INTERVAL_MILLIS;
             // Its next status renews the claim, so a disconnected peer is asked only once.
@@ -88,14 +102,16 @@ final class ProofExchange {
         return proofs.getChain().getNewest().getNumber();
     }
 
-    /** Runs on a worker. */
+    /** Runs on a worker. Returns false if the key directory refuses the proof. */
     private boolean tryAddProof(int memberIndex, EpochProof proof) {
         try {
             proofs.addProof(proof);
-            return true;
         } catch (MalformedException exception) {
             LOGGER.warn("rejected an epoch proof from member={}: {}", memberIndex, exception.getMessage());
+        } catch (SecretStoreException exception) {
+            LOGGER.warn("the proof of epoch={} is requested again: {}", proof.getEpochNumber(), exception.getMessage());
             return false;
         }
+        return true;
     }
 }

@@ -25,6 +25,8 @@ public sealed interface PeerMessage
                 BlockRequest,
                 BlockReply,
                 StoredHeights,
+                SignerQuery,
+                SignerReport,
                 SnapshotRequest,
                 SnapshotReply,
                 ResharingMessage,
@@ -65,7 +67,11 @@ public sealed interface PeerMessage
         RESHARING(ResharingMessage::read, true, PeerVersion.V2),
         /** The bodies of ALERT and ALERT_CERTIFICATE, for an alert with two variants of a unit, which 0.1.0 rejects. */
         VARIANT_ALERT(Alert::read, false, PeerVersion.V2),
-        VARIANT_ALERT_CERTIFICATE(AlertCertificate::read, false, PeerVersion.V2);
+        VARIANT_ALERT_CERTIFICATE(AlertCertificate::read, false, PeerVersion.V2),
+        SIGNER_QUERY(SignerQuery::read, false, PeerVersion.V3),
+        SIGNER_REPORT(SignerReport::read, false, PeerVersion.V3),
+        /** The body of RESHARING, with the kind RECORD, which peer version 2 rejects. */
+        RESHARING_RECORD(ResharingMessage::read, true, PeerVersion.V3);
 
         private static final Type[] BY_CODE = values();
 

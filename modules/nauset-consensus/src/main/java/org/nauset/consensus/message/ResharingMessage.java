@@ -23,7 +23,9 @@ public record ResharingMessage(int epoch, long counter, Kind kind, Bytes body) i
         /** To a dealer: a signature of its dealing record. */
         ACKNOWLEDGEMENT(Ed25519Keys.SIGNATURE_SIZE_BYTES),
         /** To the validators that are in both committees: a signature of the ready record. */
-        READY(Ed25519Keys.SIGNATURE_SIZE_BYTES);
+        READY(Ed25519Keys.SIGNATURE_SIZE_BYTES),
+        /** To the current validators: a complete dealing or ready record that the sender's own units have not got ordered. */
+        RECORD(128 << 10);
 
         private final int maxBodyBytes;
 
@@ -44,7 +46,7 @@ public record ResharingMessage(int epoch, long counter, Kind kind, Bytes body) i
 
     @Override
     public Type getType() {
-        return Type.RESHARING;
+        return kind == Kind.RECORD ? Type.RESHARING_RECORD : Type.RESHARING;
     }
 
     @Override

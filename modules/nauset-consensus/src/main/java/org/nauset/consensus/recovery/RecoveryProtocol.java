@@ -231,9 +231,14 @@ public final class RecoveryProtocol {
         }
     }
 
-    /** A later unit of the same creator also confirms the round; the named unit may be one that no unit links. */
+    /**
+     * A later unit of the same creator also confirms the round; the named unit may be one that no unit links. So does a
+     * checkpoint, which is all that an observing or muted validator receives.
+     */
     private boolean isConfirmed(UnitReference newest) {
-        return graph.isSatisfied(newest) || graph.getNewestRound(newest.creator()) > newest.round();
+        return graph.isSatisfied(newest)
+                || graph.getNewestRound(newest.creator()) > newest.round()
+                || graph.getCertifiedHeight() >= newest.round();
     }
 
     private void checkOwnRound(long round) {

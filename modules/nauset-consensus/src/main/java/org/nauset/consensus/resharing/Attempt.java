@@ -31,15 +31,17 @@ final class Attempt {
      * The result of one call.
      *
      * @param certificate the own dealing record or the ready record, once it has enough signatures
+     * @param relayedRecords the certificates of other validators
      * @param obstacle why this validator cannot do its part, or null
      */
     record Progress(
             List<AttemptContext.OutgoingMessage> messages,
             @Nullable ControlRecord certificate,
+            List<ControlRecord> relayedRecords,
             List<Integer> missingAcknowledgements,
             List<Integer> missingReadyMembers,
             @Nullable String obstacle) {
-        static final Progress NONE = new Progress(List.of(), null, List.of(), List.of(), null);
+        static final Progress NONE = new Progress(List.of(), null, List.of(), List.of(), List.of(), null);
     }
 
     private record ReadyVote(Bytes ownSignature, CertificateCollector collector) {}
@@ -49,6 +51,9 @@ final class Attempt {
 
     /** The unchecked ready signatures that have arrived before the public keys are known here. */
     private final Map<Integer, Bytes> earlyReadySignatures = new TreeMap<>();
+
+    /** By sender, the latest verified record that it has asked this validator to order. */
+    private final Map<Integer, ControlRecord> relayedRecords = new TreeMap<>();
 
     private final BitSet reportedSenders = new BitSet();
     private @Nullable Dealer dealer;
@@ -109,6 +114,7 @@ final class Attempt {
                     dealer.getAcknowledgements().addSignature(senderIndex, message.body());
                 }
             }
+            case RECORD -> addRelayedRecord(senderIndex, ControlRecord.decode(message.body()), state);
             case READY -> {
                 if (readyVote == null) {
                     earlyReadySignatures.put(senderIndex, message.body());
@@ -116,6 +122,15 @@ final class Attempt {
                     readyVote.collector.addSignature(senderIndex, message.body());
                 }
             }
+        }
+    }
+
+    private void addRelayedRecord(int senderIndex, ControlRecord record, ChangeState state) {
+        if (!ChangeState.isApproval(record)
+                && state.isApplicable(record)
+                && !record.equals(relayedRecords.get(senderIndex))) {
+            state.verifyRecord(record, context.epoch, context.schemes);
+            relayedRecords.put(senderIndex, record);
         }
     }
 
@@ -130,11 +145,13 @@ final class Attempt {
             // Many validators may have a read-only key directory, and stopping them would stop the cluster.
             obstacle = exception.getMessage();
         }
+        List<ControlRecord> relayed = List.copyOf(relayedRecords.values());
         if (state.phase() == ChangeState.Phase.DEALING && dealer != null) {
             CertificateCollector collector = dealer.getAcknowledgements();
             return new Progress(
                     context.takeMessages(),
                     collector.findCertificate(),
+                    relayed,
                     collector.listMissingSigners(),
                     List.of(),
                     obstacle);
@@ -142,11 +159,12 @@ final class Attempt {
             return new Progress(
                     context.takeMessages(),
                     readyVote.collector.findCertificate(),
+                    relayed,
                     List.of(),
                     readyVote.collector.listMissingSigners(),
                     obstacle);
         }
-        return new Progress(context.takeMessages(), null, List.of(), List.of(), obstacle);
+        return new Progress(context.takeMessages(), null, relayed, List.of(), List.of(), obstacle);
     }
 
     private void startRoles() {

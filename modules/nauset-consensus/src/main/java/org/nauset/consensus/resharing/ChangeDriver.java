@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.message.ResharingMessage;
@@ -40,6 +41,9 @@ public final class ChangeDriver {
 
     private static final long READINESS_INTERVAL_MILLIS = 100;
 
+    /** Longer than the pacer's longest delay and the ordering of a unit. */
+    private static final long RELAY_DELAY_MILLIS = 4000;
+
     private enum OwnJob {
         ERASE_CANCELLED_ATTEMPTS,
         ERASE_EARLIER_EPOCHS,
@@ -70,6 +74,10 @@ public final class ChangeDriver {
     private @Nullable Attempt attempt;
     private Attempt.Progress progress = Attempt.Progress.NONE;
     private @Nullable String readinessObstacle;
+
+    /** When this validator completed the certificate in progress. */
+    private long certificateMillis;
+
     private long readinessDueMillis;
     private long repeatIntervalMillis;
     private long repeatDueMillis;
@@ -81,7 +89,7 @@ public final class ChangeDriver {
         this.secrets = secrets;
         this.ports = ports;
         approvals = new ApprovalPool(epoch, schemes);
-        pacer = new RecordPacer(ports.clock(), epoch.committee().findCommitteeIndex(ownIndex));
+        pacer = new RecordPacer(ports.clock(), ownIndex, epoch.committee().findCommitteeIndex(ownIndex));
     }
 
     /** Takes the state after a certified block. The block must be durable, because cancelled attempts are erased. */
@@ -141,6 +149,7 @@ public final class ChangeDriver {
             if (readinessObstacle != null && repeatIntervalMillis == MAX_REPEAT_INTERVAL_MILLIS) {
                 LOGGER.info("this validator is not ready for the next epoch: {}", readinessObstacle);
             }
+            relayCertificateIfOverdue(nowMillis);
             queueRepetition(Math.min(MAX_REPEAT_INTERVAL_MILLIS, 2 * repeatIntervalMillis));
         }
         while (!isTaskRunning && !jobs.isEmpty()) {
@@ -152,8 +161,18 @@ public final class ChangeDriver {
     /** Returns a verified record that applies to the decided state. The caller puts it in the unit that it is creating. */
     public @Nullable ControlRecord findRecord(ChangeState decided) {
         ControlRecord approved = approvals.getApprovedRecord();
-        ControlRecord record = approved != null ? approved : progress.certificate();
-        return record != null && decided.isApplicable(record) && pacer.tryIncludeRecord(record) ? record : null;
+        if (approved == null && attempt == null) {
+            return null;
+        }
+        Stream<ControlRecord> candidates = approved != null
+                ? Stream.of(approved)
+                : Stream.concat(Stream.ofNullable(progress.certificate()), progress.relayedRecords().stream());
+        for (ControlRecord record : candidates.filter(decided::isApplicable).toList()) {
+            if (pacer.tryIncludeRecord(record)) {
+                return record;
+            }
+        }
+        return null;
     }
 
     /**
@@ -175,6 +194,20 @@ public final class ChangeDriver {
                 progress.missingAcknowledgements(),
                 progress.missingReadyMembers(),
                 Objects.requireNonNullElse(obstacle, ""));
+    }
+
+    /** A validator whose units are late, or that has none, cannot get its record ordered, and the change may need it. */
+    private void relayCertificateIfOverdue(long nowMillis) {
+        ControlRecord certificate = progress.certificate();
+        if (certificate != null
+                && state.isApplicable(certificate)
+                && nowMillis >= certificateMillis + RELAY_DELAY_MILLIS) {
+            ResharingMessage message = new ResharingMessage(
+                    epoch.getNumber(), state.counter(), ResharingMessage.Kind.RECORD, certificate.encode());
+            epoch.committee().listRecipients().stream()
+                    .filter(member -> member.memberIndex() != ownIndex)
+                    .forEach(member -> ports.sender().send(member.memberIndex(), message));
+        }
     }
 
     private void checkReadiness() {
@@ -224,6 +257,9 @@ public final class ChangeDriver {
         }
         if (result.obstacle() != null && !result.obstacle().equals(progress.obstacle())) {
             LOGGER.warn("this validator cannot take part in the change of committee: {}", result.obstacle());
+        }
+        if (!Objects.equals(result.certificate(), progress.certificate())) {
+            certificateMillis = ports.clock().getMonotonicMillis();
         }
         progress = result;
         for (AttemptContext.OutgoingMessage outgoing : result.messages()) {

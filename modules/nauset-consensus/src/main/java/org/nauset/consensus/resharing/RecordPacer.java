@@ -1,6 +1,7 @@
 package org.nauset.consensus.resharing;
 
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import org.nauset.consensus.port.Clock;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.DealingRecord;
@@ -15,14 +16,16 @@ final class RecordPacer {
 
     private static final long GROUP_DELAY_MILLIS = 250;
 
-    private record RecordKey(Class<?> type, long counter) {}
+    /** @param dealerIndex -1 unless the record is a dealing */
+    private record RecordKey(Class<?> type, long counter, int dealerIndex) {}
 
     private final Clock clock;
     private final long ownDelayMillis;
-    private @Nullable RecordKey pendingKey;
-    private long dueMillis;
+    private final int ownMemberIndex;
+    private final Map<RecordKey, Long> dueMillis = new HashMap<>();
 
-    RecordPacer(Clock clock, int committeeIndex) {
+    RecordPacer(Clock clock, int ownMemberIndex, int committeeIndex) {
+        this.ownMemberIndex = ownMemberIndex;
         this.clock = clock;
         ownDelayMillis = Math.floorMod(committeeIndex, GROUP_COUNT) * GROUP_DELAY_MILLIS;
     }
@@ -30,15 +33,15 @@ final class RecordPacer {
     /** If this returns true, the caller includes record now. */
     boolean tryIncludeRecord(ControlRecord record) {
         long nowMillis = clock.getMonotonicMillis();
-        RecordKey key = new RecordKey(record.getClass(), record.counter());
-        if (!key.equals(pendingKey)) {
-            pendingKey = key;
-            dueMillis = nowMillis + (record instanceof DealingRecord ? 0 : ownDelayMillis);
-        }
-        if (nowMillis < dueMillis) {
+        int dealerIndex = record instanceof DealingRecord dealing ? dealing.dealerMemberIndex() : -1;
+        RecordKey key = new RecordKey(record.getClass(), record.counter(), dealerIndex);
+        dueMillis.keySet().removeIf(known -> known.counter() != key.counter());
+        if (nowMillis
+                < dueMillis.computeIfAbsent(
+                        key, _ -> nowMillis + (dealerIndex == ownMemberIndex ? 0 : ownDelayMillis))) {
             return false;
         }
-        dueMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
+        dueMillis.put(key, nowMillis + REPEAT_INTERVAL_MILLIS);
         return true;
     }
 }

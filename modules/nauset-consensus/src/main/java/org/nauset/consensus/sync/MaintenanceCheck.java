@@ -1,6 +1,7 @@
 package org.nauset.consensus.sync;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.SignerQuery;
+import org.nauset.consensus.message.SignerReport;
+import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.MaintenanceStatus;
 
 /** Works out which validators sign, and whether ordering and the history would survive without this one. */
@@ -25,6 +30,7 @@ public final class MaintenanceCheck {
     private final UnitGraph graph;
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
+    private final SignerReports signers;
     /** True for a peer that is proven faulty. Rounds that need its units take seconds. */
     private final IntPredicate isFaulty;
 
@@ -34,6 +40,8 @@ public final class MaintenanceCheck {
 
     private MaintenanceStatus status = MaintenanceStatus.STARTING;
     private long nextRefreshMillis = Long.MIN_VALUE;
+    private BitSet connectedPeers = new BitSet();
+    private boolean hasEpochOrdered;
     /** The certified height of one to two times REPORT_DELAY_MILLIS ago. */
     private long reportableHeight = Long.MAX_VALUE - 1;
 
@@ -50,6 +58,7 @@ public final class MaintenanceCheck {
         this.graph = graph;
         this.peerHeights = peerHeights;
         this.reports = reports;
+        signers = new SignerReports(context, graph);
         this.isFaulty = isFaulty;
         newestRounds = new long[context.getValidatorCount()];
         signingUntilMillis = new long[context.getValidatorCount()];
@@ -60,6 +69,25 @@ public final class MaintenanceCheck {
     public void handlePeerConnected(int peer) {
         newestRounds[peer] = graph.getNewestRound(peer);
         signingUntilMillis[peer] = Long.MIN_VALUE;
+    }
+
+    /** Call when this process has sent a new unit. */
+    public void handleOwnUnit() {
+        signers.handleOwnUnit();
+    }
+
+    public void handleQuery(int peer, SignerQuery query) {
+        signers.handleQuery(peer, query, connectedPeers);
+    }
+
+    public void handleReport(int peer, SignerReport report) {
+        signers.handleReport(peer, report);
+    }
+
+    /** No refresh follows, and the next epoch's core may be a long time away. */
+    public void handleStop() {
+        String obstacle = "this validator is between two epochs";
+        status = new MaintenanceStatus(status.isMuted(), status.hasStoppedSigning(), obstacle, obstacle);
     }
 
     public MaintenanceStatus getStatus() {
@@ -92,7 +120,14 @@ public final class MaintenanceCheck {
             reportableHeight = sampledHeight;
             sampledHeight = graph.getCertifiedHeight();
         }
-        String restartObstacle = context.isVoting() ? findRestartObstacle(clusterRound) : null;
+        connectedPeers = selectPeers(this::isConnected);
+        String restartObstacle;
+        if (context.isVoting()) {
+            signers.sendQueryIfDue();
+            restartObstacle = findRestartObstacle(clusterRound);
+        } else {
+            restartObstacle = findBoundaryObstacle();
+        }
         status = new MaintenanceStatus(
                 isMuted,
                 !context.isVoting() || nowMillis >= signingUntilMillis[ownIndex],
@@ -101,41 +136,65 @@ public final class MaintenanceCheck {
     }
 
     private @Nullable String findRestartObstacle(long clusterRound) {
-        List<Integer> inactivePeers = streamPeers()
-                .filter(peer -> !isConnected(peer)
-                        || isFaulty.test(peer)
-                        || context.getNowMillis() >= signingUntilMillis[peer]
-                        || newestRounds[peer] < clusterRound - MAX_SIGNER_LAG_ROUNDS)
-                .boxed()
-                .toList();
-        int signerCount = context.getValidatorCount() - 1 - inactivePeers.size();
+        BitSet signingPeers = selectPeers(peer -> connectedPeers.get(peer)
+                && !isFaulty.test(peer)
+                && context.getNowMillis() < signingUntilMillis[peer]
+                && newestRounds[peer] >= clusterRound - MAX_SIGNER_LAG_ROUNDS
+                && signers.hasSignedWithin(peer, SIGNING_TIMEOUT_MILLIS));
         int quorumSize = context.cluster().getCommittee().getQuorumSize();
-        return signerCount >= quorumSize
+        if (signingPeers.cardinality() < quorumSize) {
+            return "signingPeerCount=" + signingPeers.cardinality() + "; expected at least quorumSize=" + quorumSize
+                    + ". Peers " + listPeers(peer -> !signingPeers.get(peer))
+                    + " are proven faulty, disconnected or not seen to sign";
+        }
+        BitSet remainingPeers = signers.selectConnectedPeers(signingPeers);
+        return remainingPeers.cardinality() >= quorumSize
                 ? null
-                : "signingPeerCount=" + signerCount + "; expected at least quorumSize=" + quorumSize + ". Peers "
-                        + inactivePeers + " are proven faulty, disconnected or not seen to sign";
+                : "only signingPeerCount=" + remainingPeers.cardinality()
+                        + " are connected to one another; expected at least quorumSize="
+                        + quorumSize + ". Peers "
+                        + listPeers(peer -> signingPeers.get(peer) && !remainingPeers.get(peer))
+                        + " lack a connection to another signing peer";
+    }
+
+    /** Until the epoch has ordered, its quorum may need the previous epoch's last blocks from a validator that does not vote. */
+    private @Nullable String findBoundaryObstacle() {
+        long startHeight = context.cluster().getEpoch().startHeight();
+        int requiredCount = context.cluster().getCommittee().getFaultBound() + 1;
+        hasEpochOrdered |= startHeight == 0
+                || graph.getCertifiedHeight() > startHeight
+                || listPeers(peer -> claimsHeightAbove(peer, startHeight)).size() >= requiredCount;
+        return hasEpochOrdered
+                ? null
+                : "fewer than " + requiredCount + " peers report a block of epoch="
+                        + context.cluster().getEpoch().getNumber()
+                        + ", which may still need this validator's blocks up to height=" + startHeight;
+    }
+
+    private boolean claimsHeightAbove(int peer, long height) {
+        PeerStatus claim = peerHeights.findStatus(peer);
+        return claim != null && claim.certifiedHeight() > height;
     }
 
     private @Nullable String findHistoryObstacle() {
-        List<Integer> connectedPeers =
-                streamPeers().filter(this::isConnected).boxed().toList();
         List<LongRanges> peerReports = connectedPeers.stream()
-                .map(reports::findReport)
+                .mapToObj(reports::findReport)
                 .filter(Objects::nonNull)
                 .toList();
         int copyCount = context.cluster().getCommittee().getFaultBound() + 1;
-        LongRanges scarceHeights = context.ports()
-                .store()
-                .getArchive()
-                .getLogHeights()
+        BlockArchive archive = context.ports().store().getArchive();
+        // After a read error, a block that counts as missing may still be in the data directory.
+        LongRanges unreadableHeights = archive.hasUnreadableBlocks()
+                ? context.ports().store().getHistoryGaps().missingHeights()
+                : LongRanges.EMPTY;
+        LongRanges scarceHeights = archive.getLogHeights()
+                .unite(unreadableHeights)
                 .intersect(LongRanges.of(1, reportableHeight))
                 .subtract(HistoryReports.findCommonHeights(peerReports, copyCount));
         if (scarceHeights.isEmpty()) {
             return null;
         }
-        List<Integer> unreportedPeers = connectedPeers.stream()
-                .filter(peer -> reports.findReport(peer) == null)
-                .toList();
+        List<Integer> unreportedPeers = listPeers(peer -> connectedPeers.get(peer) && reports.findReport(peer) == null);
         return "fewer than " + copyCount + " peers report blockCount=" + scarceHeights.countValues()
                 + " of this log, from height=" + scarceHeights.getFirst() + " to " + scarceHeights.getLast()
                 + (unreportedPeers.isEmpty()
@@ -143,8 +202,17 @@ public final class MaintenanceCheck {
                         : ". Peers " + unreportedPeers + " send no report, as in release 0.1.0");
     }
 
-    private IntStream streamPeers() {
-        return IntStream.range(0, context.getValidatorCount()).filter(peer -> peer != context.getOwnIndex());
+    private BitSet selectPeers(IntPredicate filter) {
+        return IntStream.range(0, context.getValidatorCount())
+                .filter(peer -> peer != context.getOwnIndex() && filter.test(peer))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** Returns member indexes, by which operators know the validators. */
+    private List<Integer> listPeers(IntPredicate filter) {
+        return selectPeers(filter).stream()
+                .mapToObj(context.cluster().getCommittee().listMemberIndexes()::get)
+                .toList();
     }
 
     /** A muted peer's connections are closed. */

@@ -2,6 +2,9 @@ package org.nauset.consensus.sync;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
@@ -18,7 +21,11 @@ public final class OtherEpochSync {
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final int MAX_BACKFILL_DOWNLOADS = 2;
 
+    /** The next blocks are requested from a further peer once the running requests have been silent for this long. */
+    private static final long HEDGE_MILLIS = 600;
+
     private final CoreContext context;
+    private final BlockChain chain;
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
     private final SyncSources sources;
@@ -26,10 +33,12 @@ public final class OtherEpochSync {
     private final SnapshotDownloads snapshotDownloads;
     private final Backfill backfill;
     private final BitSet triedSnapshotSources = new BitSet();
+    private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
     private long nextPollMillis = Long.MIN_VALUE;
 
     public OtherEpochSync(CoreContext context, BlockChain chain) {
         this.context = context;
+        this.chain = chain;
         peerHeights = new PeerHeights(context);
         reports = new HistoryReports(context);
         sources = new SyncSources(context, peerHeights);
@@ -53,14 +62,33 @@ public final class OtherEpochSync {
         }
     }
 
-    /** Installs a snapshot that f + 1 validators of a later committee confirm. Returns when to call it again. */
-    public long downloadSnapshot() {
-        if (startPoll()
-                && !snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())
-                && !snapshotDownloads.isRunning(SyncSources.REQUEST_TIMEOUT_MILLIS)) {
-            requestSnapshot();
+    /**
+     * Takes the chain to the end of its epoch from a later committee. A snapshot needs f + 1 validators that confirm it, and a
+     * block needs none, so one holder suffices. Returns when to call it again.
+     *
+     * @param lastHeight that of the chain's epoch
+     * @param isBlockSource true for the peers that the core does not ask for blocks itself
+     */
+    public long downloadEpochEnd(long lastHeight, IntPredicate isBlockSource) {
+        waitingBlocks.headMap(chain.getCertifiedHeight(), true).clear();
+        CertifiedBlock next = waitingBlocks.get(chain.getCertifiedHeight() + 1);
+        if (next != null && !context.ports().store().isFull() && chain.offerFetchedBlock(next, /* isRecent= */ false)) {
+            return context.getNowMillis();
+        }
+        if (startPoll() && !snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
+            if (!snapshotDownloads.isRunning(SyncSources.REQUEST_TIMEOUT_MILLIS)) {
+                requestSnapshot();
+            }
+            if (next == null) {
+                requestBlocks(lastHeight, isBlockSource);
+            }
         }
         return nextPollMillis;
+    }
+
+    /** True if an honest validator of the committee has certified a block of its epoch. */
+    public boolean hasEpochOrdered() {
+        return peerHeights.getClusterHeight() > context.cluster().getEpoch().startHeight();
     }
 
     /** Fetches missing blocks from an earlier committee. Returns when to call it again. */
@@ -84,7 +112,8 @@ public final class OtherEpochSync {
     /** Every f + 1 attempts include an honest source. */
     private void requestSnapshot() {
         long startHeight = context.cluster().getEpoch().startHeight();
-        if (peerHeights.getConfirmedHeight() < startHeight) {
+        // A removed validator gets no snapshot of a later epoch.
+        if (peerHeights.getConfirmedHeight() < startHeight || context.getOwnIndex() < 0) {
             return;
         }
         if (triedSnapshotSources.cardinality() > getCommittee().getFaultBound()) {
@@ -99,8 +128,36 @@ public final class OtherEpochSync {
         }
     }
 
+    private void requestBlocks(long lastHeight, IntPredicate isBlockSource) {
+        long nextHeight = chain.getCertifiedHeight() + 1;
+        List<BlockDownload> running = sources.listDownloads(BlockDownload.class);
+        if (running.size() >= Synchronizer.MAX_DOWNLOADS
+                || running.stream()
+                        .anyMatch(download -> download.coversHeight(nextHeight)
+                                && sources.computeWaitMillis(download, /* mayBeSlow= */ false) < HEDGE_MILLIS)) {
+            return;
+        }
+        for (SyncSources.Candidate candidate : sources.listCandidates()) {
+            long blockCount = Math.min(lastHeight, candidate.status().certifiedHeight()) - nextHeight + 1;
+            if (blockCount > 0
+                    && isBlockSource.test(candidate.peer())
+                    && candidate.status().firstRetainedHeight() <= nextHeight) {
+                blockDownloads.sendRequest(new BlockDownload(
+                        candidate.peer(),
+                        nextHeight,
+                        (int) Math.min(blockCount, blockDownloads.getMaxBlockCount()),
+                        /* isBackfill= */ false));
+                return;
+            }
+        }
+    }
+
     private void handleBlocks(BlockDownload download, SyncSources.Outcome outcome, List<CertifiedBlock> blocks) {
-        backfill.recordOutcome(download, outcome);
-        blocks.forEach(backfill::storeBlock);
+        if (download.isBackfill) {
+            backfill.recordOutcome(download, outcome);
+            blocks.forEach(backfill::storeBlock);
+        } else {
+            blocks.forEach(block -> waitingBlocks.put(block.getHeight(), block));
+        }
     }
 }

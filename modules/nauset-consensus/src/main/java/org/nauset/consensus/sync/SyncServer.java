@@ -16,6 +16,7 @@ import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
 
 /** Answers block and snapshot requests on workers: one waiting request per peer, within a shared budget. */
@@ -71,10 +72,15 @@ public final class SyncServer {
         waitingRequests.put(peer, () -> startReply(peer, () -> readBlocks(request)));
     }
 
-    public void handleSnapshotRequest(int peer, SnapshotRequest request) {
+    /** The peer is told that there is no snapshot if it is above maxHeight. */
+    public void handleSnapshotRequest(int peer, SnapshotRequest request, long maxHeight) {
         waitingRequests.put(peer, () -> {
-            SnapshotReply reply =
+            SnapshotReply chunk =
                     snapshotLeases.serveChunk(peer, request, ports.clock().getMonotonicMillis());
+            Checkpoint checkpoint = chunk.checkpoint();
+            SnapshotReply reply = checkpoint != null && checkpoint.header().height() > maxHeight
+                    ? new SnapshotReply(request.requestId(), null, Bytes.EMPTY)
+                    : chunk;
             startReply(peer, () -> new Reply(reply, reply.chunk().getLength()));
         });
     }

@@ -86,6 +86,9 @@ public final class SampleMessages {
             case PONG -> new Pong(random.nextLong());
             case RELAY_SUBSCRIPTION -> new RelaySubscription(samples.createBitSet());
             case RESHARING -> new ResharingMessage(3, 5, ResharingMessage.Kind.READY, share);
+            case RESHARING_RECORD -> new ResharingMessage(3, 5, ResharingMessage.Kind.RECORD, share);
+            case SIGNER_QUERY -> new SignerQuery(random.nextLong());
+            case SIGNER_REPORT -> new SignerReport(random.nextLong(), samples.createCounter(), samples.createBitSet());
             case ALERT_SHARE -> new AlertShare(samples.createDigest(), share);
             case ALERT_CERTIFICATE -> new AlertCertificate(alert, share);
             case BLOCK_REQUEST ->

@@ -117,7 +117,7 @@ final class LyingDealer {
                 case DEALING ->
                     receivedValues.put(
                             senderIndex, body.slice(body.getLength() - 32, 32).toByteArray());
-                case ACKNOWLEDGEMENT, READY ->
+                case ACKNOWLEDGEMENT, READY, RECORD ->
                     acknowledgements
                             .computeIfAbsent(senderIndex, _ -> new HashSet<>())
                             .add(body);

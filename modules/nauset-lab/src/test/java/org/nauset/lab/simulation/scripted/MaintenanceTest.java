@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.port.CoreStatus;
@@ -123,6 +125,61 @@ class MaintenanceTest {
         assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
         assertThat(getMaintenance(cluster, 0).wipeObstacle())
                 .contains("fewer than 2 peers", "from height=1 ", "Peers [2, 3]");
+    }
+
+    @Test
+    void validatorThatAloneConnectsAPeerIsNeeded() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        List.of(2, 3).forEach(peer -> cluster.simulation.getNetwork().changeCutCount(1, peer, 1));
+        cluster.runFor(5000);
+
+        for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+            cluster.runFor(100);
+            assertThat(getMaintenance(cluster, 0).restartObstacle()).contains("Peers [1]");
+        }
+        List.of(2, 3).forEach(peer -> cluster.simulation.getNetwork().changeCutCount(1, peer, -1));
+        cluster.waitUntil("the connections", () -> getMaintenance(cluster, 0).restartObstacle() == null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,V3", "true,V3", "false,V2", "true,V2"})
+    void unitThatArrivesLateIsNoRecentSignature(boolean isFrozen, PeerVersion peerVersion) {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.simulation.getNetwork().setPeerVersion(1, peerVersion);
+        cluster.simulation.getNetwork().resetConnection(0, 1);
+        cluster.waitUntil("three signers", () -> getMaintenance(cluster, 0).restartObstacle() == null);
+        if (isFrozen) {
+            cluster.getValidator(0).changePauseCount(1);
+        } else {
+            cluster.stopValidator(0);
+        }
+        cluster.runFor(500);
+        cluster.getValidator(1).getDisk().getData().setExtraDelayMicros(1_000_000_000);
+        cluster.runFor(13_000);
+        if (isFrozen) {
+            cluster.getValidator(0).changePauseCount(-1);
+        } else {
+            cluster.startValidator(0);
+        }
+
+        for (int sampleIndex = 0; sampleIndex < 800; sampleIndex++) {
+            cluster.runFor(10);
+            assertThat(getMaintenance(cluster, 0).restartObstacle()).isNotNull();
+        }
+    }
+
+    @Test
+    void obstacleNamesPeersByMemberIndex() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.validatorCount = 5);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        changes.changeCommittee(proposal -> proposal.removeMember(0));
+        changes.waitForVoters(1, 2, 3, 4);
+        cluster.runFor(2000);
+
+        cluster.stopValidator(3);
+        cluster.runFor(1000);
+
+        assertThat(getMaintenance(cluster, 1).restartObstacle()).contains("Peers [3]");
     }
 
     private static MaintenanceStatus getMaintenance(ScriptedCluster cluster, int index) {

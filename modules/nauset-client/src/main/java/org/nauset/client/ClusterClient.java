@@ -72,8 +72,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /**
-     * For a gateway: the verified receipt of its sequence number. Empty means that f + 1 validators have none yet, not
-     * that there never will be one.
+     * For a gateway: the verified receipt of its sequence number. Empty means that there was none when the call began,
+     * not that there never will be one.
      *
      * @throws ClientException PRUNED if the number is final, but retention has deleted its receipt
      */

@@ -85,6 +85,19 @@ final class EpochFollowingTest {
     }
 
     @Test
+    void idleGatewayLearnsOfAnEpochForItsContext() {
+        Gateway gateway = cluster.openGateway(3);
+        FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 1));
+        // Each new link's first call would report the epoch.
+        FakeCluster.waitUntil(() -> gateway.getStatistics().linkCount() == 5);
+        FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 1, 1));
+
+        cluster.getValidators().forEach(validator -> validator.setEpochProofs(firstProof));
+
+        FakeCluster.waitUntil(() -> cluster.getContext().getCommittee().epoch() == 1);
+    }
+
+    @Test
     void readerLeavesARemovedValidator() {
         Gateway gateway = cluster.openGateway(2);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {

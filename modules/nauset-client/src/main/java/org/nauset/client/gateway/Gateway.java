@@ -89,7 +89,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     /**
-     * Submits payload under the next sequence number.
+     * Submits payload under the next sequence number. The first such instruction waits until a quorum has confirmed where
+     * the gateway's history ends, so that an earlier entry with an equal payload gives CONFLICT.
      *
      * @throws ClientException OVERLOADED at the in-flight limit, MALFORMED if the payload is too large, REVOKED, or
      *     UNAVAILABLE if the gateway is closed
@@ -184,16 +185,21 @@ public final class Gateway implements AutoCloseable {
         return GuardedFuture.createCopy(driver.getConnectionFuture());
     }
 
+    /** Completes with the reason once the gateway has closed, by itself or through {@link #close}. */
+    public CompletableFuture<ClientException> waitForTermination() {
+        return GuardedFuture.createCopy(driver.getTerminationFuture());
+    }
+
     public GatewayStatistics getStatistics() {
         return table.createStatistics(driver.getRouterStatistics());
     }
 
     /**
-     * Explains a delay: the newest refusal since the last receipt, or else the newest connection failure; null if there is
-     * neither. It is one validator's claim.
+     * Explains a delay: the newest refusal since the last receipt, or else the newest connection failure, which is one validator's
+     * claim; or else that no quorum has confirmed the gateway's history. Null if there is none of these.
      */
     public @Nullable ClientException getLastError() {
-        return driver.getRouterStatistics().lastError();
+        return driver.getLastError();
     }
 
     /** Stops at once. Open outcomes fail, although their instructions may still become final. */

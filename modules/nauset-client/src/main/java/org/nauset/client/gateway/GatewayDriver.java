@@ -2,8 +2,8 @@ package org.nauset.client.gateway;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,13 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one gateway on its ports: turns instructions into envelopes for the router, and receipts into outcomes.
  *
- * <pre>
- * CONNECTING -> RUNNING   the first validator's status agrees with the GatewayStart
- * CONNECTING -> CHECKING  it or the start itself shows more history, so the next sequence numbers may be final already
- * CHECKING -> RUNNING     the lookup of a new instruction's number finds no receipt; after a wrong start, at f + 1 validators
- * </pre>
- *
- * No payload under a number that the gateway assigns is signed before RUNNING, so its receipt until then is certainly another process's.
+ * <p>No payload under a number that the gateway assigns is signed before a {@link HistoryCheck} has ended. After the revocation's
+ * receipt, only the lookups go on, for the instructions that may be final below the receipt stream's start.
  */
 final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayDriver.class);
@@ -46,14 +41,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     /** The interval of steps while the gateway is limited or an envelope is this old. */
     private static final long REVIEW_INTERVAL_MILLIS = 2000;
 
-    private static final long CHECK_INTERVAL_MILLIS = 50;
     private static final long STALL_REPORT_MILLIS = 10_000;
-
-    private enum State {
-        CONNECTING,
-        CHECKING,
-        RUNNING
-    }
 
     private record Request(PendingInstruction instruction, boolean isCancellation) {}
 
@@ -64,10 +52,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private final long startMillis;
     private final long firstOrdinal;
     private final long firstSequence;
-    /** True if the start has more ordinals than its sequence numbers can explain. */
-    private final boolean isStartWrong;
-    /** The validators that have no receipt for checkedSequence. */
-    private final BitSet denyingValidators = new BitSet();
+    /** Where the receipt stream starts. */
+    private final long streamOrdinal;
 
     private final Consumer<Receipt> receiptListener;
     private final Router router;
@@ -76,6 +62,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private final InFlightLimit inFlightLimit;
     private final ErrorTally errors;
     private final CompletableFuture<Void> connectionFuture = new CompletableFuture<>();
+    private final CompletableFuture<ClientException> terminationFuture = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     /** Bounded by the in-flight limit. Guarded by this; non-empty only while a flush is scheduled. */
     private List<Request> requests = new ArrayList<>();
@@ -83,14 +70,24 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private volatile Runnable shutdownHandlerRemoval = () -> {};
     private volatile long nextFlushMillis;
     private volatile RouterStatistics routerStatistics;
-    private State state = State.CONNECTING;
-    /** The requests that wait for RUNNING. */
+    private volatile @Nullable ClientException historyCheckError;
+
+    /** Non-null from the first number that the gateway assigns until historyEndOrdinal is known. */
+    private @Nullable HistoryCheck historyCheck;
+
+    /** The result of the history check, or -1. */
+    private long historyEndOrdinal = -1;
+
+    /** The requests that wait for the history check. */
     private List<Request> heldRequests = new ArrayList<>();
 
-    private long checkedSequence = -1;
-    /** The first validator's claim of the next ordinal before this gateway sent anything. */
-    private long hintedOrdinal;
+    /** The highest claim of any link that all lower numbers are final; -1 until a validator has answered. */
+    private long hintedOpenSequence = -1;
 
+    /** True once a lookup has shown that the GatewayStart skips the receipt of an open number. */
+    private boolean hasSkippedReceipt;
+
+    private @Nullable Receipt revocation;
     private long timerMillis = Long.MAX_VALUE;
     private long reviewMillis;
     private long stallReportMillis;
@@ -115,18 +112,19 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         stallReportMillis = startMillis;
         batcher = new EnvelopeBatcher(gatewayId, settings, ports.getCommittee().parameters());
         inFlightLimit = new InFlightLimit(ports.getCommittee().parameters(), startMillis);
-        errors = new ErrorTally(ports::getCommittee, ports::getMillis);
         lookups = new ReceiptLookups(ports, this);
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
-        long streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + (hasEnrolment() ? 1 : 0);
-        isStartWrong = streamOrdinal < firstOrdinal;
+        streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + countEnrolments();
         router = new Router(ports, settings.isOrdered(), streamOrdinal, this);
+        // Each receipt clears the tally, so an open stream has delivered nothing since the errors in it.
+        errors = new ErrorTally(ports::getCommittee, ports::getMillis, router::findStreamAgeMillis);
         routerStatistics = router.createStatistics();
     }
 
     void start() {
         shutdownHandlerRemoval = ports.addShutdownHandler(this::handleShutdown);
         scheduleTask(0, this::handleEvent);
+        scheduleTask(Router.EPOCH_POLL_INTERVAL_MILLIS, this::pollEpoch);
     }
 
     /** Thread-safe. */
@@ -148,11 +146,16 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         table.close(reason).forEach(instruction -> instruction.outcome.completeExceptionally(reason));
         table.signalCapacity();
         connectionFuture.completeExceptionally(reason);
+        terminationFuture.complete(reason);
         shutdownHandlerRemoval.run();
         scheduleTask(0, () -> {
-            router.close();
+            stopSending();
             lookups.close();
         });
+    }
+
+    CompletableFuture<ClientException> getTerminationFuture() {
+        return terminationFuture;
     }
 
     CompletableFuture<Void> getConnectionFuture() {
@@ -164,6 +167,13 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         return routerStatistics;
     }
 
+    /** Thread-safe. */
+    @Nullable
+    ClientException getLastError() {
+        ClientException error = routerStatistics.lastError();
+        return error != null ? error : historyCheckError;
+    }
+
     @Override
     public void handleConnected() {
         connectionFuture.complete(null);
@@ -172,46 +182,45 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
         errors.recordAuthentication(validatorIndex);
-        if (state != State.CONNECTING) {
-            return;
-        }
-        hintedOrdinal = status == null ? firstOrdinal : status.getNextOrdinal();
-        boolean hasMoreHistory =
-                hintedOrdinal > firstSequence + 1 || (status != null && status.getLowestOpenSequence() > firstSequence);
-        transitionTo(hasMoreHistory || isStartWrong ? State.CHECKING : State.RUNNING);
+        hintedOpenSequence =
+                Math.max(Math.max(0, hintedOpenSequence), status == null ? 0 : status.getLowestOpenSequence());
     }
 
     @Override
     public void handleReceipt(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
         errors.clear();
-        if (isClosed.get() || (leaf.ordinal() >= firstOrdinal && !callListener(receipt))) {
+        if (isClosed.get()) {
             return;
         }
-        if (leaf.kind() == EntryKind.REVOCATION) {
+        // Removed first, so that a close on another thread cannot fail an outcome whose receipt the listener has.
+        PendingInstruction instruction =
+                leaf.kind().isRegistration() ? null : removeInstruction(leaf.sequence(), receipt);
+        ClientException failure = leaf.ordinal() >= firstOrdinal ? callListener(receipt) : null;
+        if (instruction != null && failure != null) {
+            instruction.outcome.completeExceptionally(failure);
+        } else if (instruction != null) {
+            completeInstruction(instruction, receipt);
+        } else if (leaf.kind() == EntryKind.REVOCATION && failure == null) {
             handleRevocation(receipt);
-        } else if (leaf.kind() != EntryKind.ENROLMENT) {
-            PendingInstruction instruction = removeInstruction(leaf.sequence(), receipt);
-            if (instruction != null) {
-                completeInstruction(instruction, receipt);
-            }
         }
     }
 
     @Override
     public void handleLinkFailure(int validatorIndex, ClientException error) {
-        if (error.getCode() == ErrorCode.BAD_SIGNATURE && state != State.CONNECTING) {
-            // The genesis file and the key have worked, so the cause is on the network path and may pass.
+        // Once the genesis file and the key have worked, the cause is on the network path and may pass.
+        boolean isTransient = error.getCode() == ErrorCode.BAD_SIGNATURE && hintedOpenSequence >= 0;
+        errors.addError(
+                validatorIndex, isTransient ? new ClientException(ErrorCode.UNAVAILABLE, error.toString()) : error);
+        ClientException conclusive = errors.findConclusiveError();
+        if (conclusive == null) {
             return;
         }
-        errors.addError(validatorIndex, error);
-        if (router.getNextOrdinal() == 0 && errors.isConfirmed(ErrorCode.PRUNED) && hasEnrolment()) {
+        if (conclusive.getCode() == ErrorCode.PRUNED && router.getNextOrdinal() < countEnrolments()) {
             // The first receipt is the enrolment's, on which no outcome depends.
             router.skipOrdinal();
             errors.clear();
-        }
-        ClientException conclusive = errors.findConclusiveError();
-        if (conclusive != null) {
+        } else {
             close(conclusive);
         }
     }
@@ -224,7 +233,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         }
         try {
             runStep();
-        } catch (RuntimeException exception) {
+        } catch (Throwable exception) { // A SigningKey in another language may throw a checked exception.
             closeAfterFailure("signing or sending failed", exception);
         }
     }
@@ -235,49 +244,40 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         // The receipt stream delivers a later ordinal, so that the listener gets it before the outcome completes.
         PendingInstruction instruction =
                 leaf.ordinal() < router.getNextOrdinal() ? removeInstruction(leaf.sequence(), null) : null;
-        if (instruction != null) {
-            completeInstruction(instruction, receipt);
+        if (instruction == null) {
+            return;
         }
-        // A final number's cancellation has no effect, but its timeout makes the router leave a withholding source.
-        heldRequests.stream()
-                .map(Request::instruction)
-                .filter(held -> held.sequence == leaf.sequence() && !held.outcome.isDone())
-                .findFirst()
-                .ifPresent(this::addCancellation);
-        signRequests(List.of());
+        completeInstruction(instruction, receipt);
+        if (!instruction.needsLookup && !hasSkippedReceipt) {
+            hasSkippedReceipt = true;
+            table.listSequences(open -> true, Integer.MAX_VALUE).forEach(lookups::addSequence);
+        }
     }
 
     @Override
-    public void handleMissingReceipt(long sequence, ClientException error) {
-        if (error.getCode() == ErrorCode.PRUNED) {
-            PendingInstruction instruction = removeInstruction(sequence, null);
-            if (instruction != null) {
-                instruction.outcome.completeExceptionally(new ClientException(error.getError().toBuilder()
-                        .setMessage(
-                                "sequence=" + sequence + " was used earlier, and its receipt is no longer retained: "
-                                        + error.getError().getMessage())
-                        .build()));
-            }
-        } else if (state == State.CHECKING && sequence == checkedSequence) {
-            handleFailedCheck(error);
+    public void handlePrunedReceipt(long sequence, ClientException error) {
+        PendingInstruction instruction = removeInstruction(sequence, null);
+        if (instruction != null) {
+            instruction.outcome.completeExceptionally(new ClientException(error.getError().toBuilder()
+                    .setMessage("sequence=" + sequence + " was used earlier, and its receipt is no longer retained: "
+                            + error.getError().getMessage())
+                    .build()));
         }
-        handleEvent();
     }
 
-    /** When the start is known to be wrong, an honest validator must confirm that the number is unused. */
-    private void handleFailedCheck(ClientException error) {
-        if (error.getCode() == ErrorCode.NOT_FOUND) {
-            denyingValidators.set(lookups.getValidatorIndex());
+    @Override
+    public void handleUnusedSequence(long sequence) {
+        PendingInstruction instruction = removeInstruction(sequence, null);
+        if (instruction != null) {
+            completeInstruction(instruction, Objects.requireNonNull(revocation));
         }
-        if (!isStartWrong
-                || denyingValidators.cardinality() > ports.getCommittee().getFaultBound()) {
-            transitionTo(State.RUNNING);
-            return;
+    }
+
+    private void pollEpoch() {
+        if (!isClosed.get()) {
+            router.pollEpoch();
+            scheduleTask(Router.EPOCH_POLL_INTERVAL_MILLIS, this::pollEpoch);
         }
-        scheduleTask(CHECK_INTERVAL_MILLIS, () -> {
-            lookups.retryElsewhere(checkedSequence);
-            handleEvent();
-        });
     }
 
     private void flushRequests() {
@@ -292,25 +292,19 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         signRequests(taken);
     }
 
-    private void transitionTo(State nextState) {
-        state = nextState;
-        List<Request> released = heldRequests;
-        heldRequests = new ArrayList<>();
-        signRequests(released);
-    }
-
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
     private void signRequests(List<Request> taken) {
         for (Request request : taken) {
             PendingInstruction instruction = request.instruction();
-            if (instruction.outcome.isDone()) {
+            if (instruction.outcome.isDone() || revocation != null) {
                 continue;
             }
-            if (state != State.RUNNING && !instruction.isSupplied) {
+            if (historyEndOrdinal < 0 && !instruction.isSupplied) {
+                historyCheck = historyCheck != null ? historyCheck : new HistoryCheck(ports, this::handleEvent);
                 heldRequests.add(request);
                 continue;
             }
-            if (instruction.needsLookup) {
+            if (instruction.needsLookup || (hasSkippedReceipt && instruction.sequence < hintedOpenSequence)) {
                 lookups.addSequence(instruction.sequence);
             }
             if (request.isCancellation()) {
@@ -345,13 +339,21 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     }
 
     private void runStep() {
-        long dueMillis = router.runStep(heldRequests.size());
-        routerStatistics = router.createStatistics();
         long nowMillis = ports.getMillis();
-        if (state == State.CHECKING) {
-            checkNextSequence();
+        if (revocation != null) {
+            long lookupMillis = lookups.runStep(nowMillis);
+            if (table.isEmpty()) {
+                close(createRevocationError(revocation));
+            } else {
+                scheduleTimer(lookupMillis, nowMillis);
+            }
+            return;
         }
-        long waitedMillis = state == State.CONNECTING ? nowMillis - startMillis : router.getWaitedMillis(nowMillis);
+        long dueMillis = Math.min(runHistoryCheck(nowMillis), router.runStep(heldRequests.size()));
+        routerStatistics = router.createStatistics();
+        long waitedMillis = Math.max(
+                hintedOpenSequence < 0 ? nowMillis - startMillis : router.getWaitedMillis(nowMillis),
+                historyCheck == null ? 0 : nowMillis - historyCheck.getStartMillis());
         if (waitedMillis >= REVIEW_INTERVAL_MILLIS && nowMillis - reviewMillis >= REVIEW_INTERVAL_MILLIS) {
             reviewLateInstructions(waitedMillis, nowMillis);
         }
@@ -363,14 +365,28 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         table.signalCapacity();
     }
 
-    /** Looks up the lowest open number. Only a number that the gateway has assigned itself needs the check. */
-    private void checkNextSequence() {
-        List<Long> sequences = table.listSequences(instruction -> !instruction.isSupplied, 1);
-        if (!sequences.isEmpty() && sequences.get(0) != checkedSequence) {
-            checkedSequence = sequences.get(0);
-            denyingValidators.clear();
-            lookups.addSequence(checkedSequence);
+    /** Returns when to call it again. */
+    private long runHistoryCheck(long nowMillis) {
+        HistoryCheck check = historyCheck;
+        if (check == null) {
+            return Long.MAX_VALUE;
         }
+        historyEndOrdinal = check.findEndOrdinal();
+        if (historyEndOrdinal < 0) {
+            historyCheckError =
+                    nowMillis - check.getStartMillis() < REVIEW_INTERVAL_MILLIS ? null : check.createWaitError();
+            return check.runStep(nowMillis);
+        }
+        check.close();
+        historyCheck = null;
+        historyCheckError = null;
+        // In a task, because signing ends with a step. Later requests must not overtake these.
+        synchronized (this) {
+            requests.addAll(0, heldRequests);
+        }
+        heldRequests = new ArrayList<>();
+        scheduleTask(0, this::flushRequests);
+        return Long.MAX_VALUE;
     }
 
     /** The stream never delivers a receipt below its start, which any instruction may have after a wrong GatewayStart. */
@@ -380,17 +396,24 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         if (isStalled) {
             stallReportMillis = nowMillis;
             LOGGER.warn(
-                    "gatewayId={} has waited {} ms for a validator: state={}, {}",
+                    "gatewayId={} has waited {} ms for a validator: {}{}",
                     gatewayId,
                     waitedMillis,
-                    state,
-                    router);
+                    router,
+                    historyCheckError == null ? "" : ", " + historyCheckError.getMessage());
         }
-        if (state == State.RUNNING) {
+        if (hintedOpenSequence >= 0) {
             lookups.repeatLookups(table.listSequences(
-                    instruction -> (isStalled && waitedMillis >= 2 * STALL_REPORT_MILLIS) || instruction.needsLookup,
+                    instruction -> (isStalled && waitedMillis >= 2 * STALL_REPORT_MILLIS)
+                            || instruction.needsLookup
+                            || (mayPrecedeStream(instruction) && instruction.sequence < hintedOpenSequence),
                     ReceiptLookups.ROUND_SIZE));
         }
+    }
+
+    /** Whether an entry with the instruction's number may have an ordinal that the receipt stream does not deliver to it. */
+    private boolean mayPrecedeStream(PendingInstruction instruction) {
+        return instruction.needsLookup || streamOrdinal > countEnrolments();
     }
 
     /** A timer that an earlier one supersedes is not cancelled; it fires and does nothing. */
@@ -418,41 +441,60 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         close(new ClientException(ErrorCode.UNAVAILABLE, "the gateway's ClientContext is closed"));
     }
 
-    private boolean hasEnrolment() {
-        return !ports.getGenesis().initialClients().contains(ports.getIdentity());
+    /** A gateway of the genesis file has no enrolment entry. */
+    private int countEnrolments() {
+        return ports.getGenesis().initialClients().contains(ports.getIdentity()) ? 0 : 1;
     }
 
-    private boolean callListener(Receipt receipt) {
+    /** Returns null, or the reason for which it has closed the gateway. */
+    private @Nullable ClientException callListener(Receipt receipt) {
         try {
             receiptListener.accept(receipt);
-            return true;
-        } catch (RuntimeException | Error exception) {
-            closeAfterFailure(
+            return null;
+        } catch (Throwable exception) { // A listener in another language may throw a checked exception.
+            return closeAfterFailure(
                     "the receipt listener failed at ordinal=" + receipt.leaf().ordinal(), exception);
-            return false;
         }
     }
 
-    private void closeAfterFailure(String description, Throwable failure) {
+    private ClientException closeAfterFailure(String description, Throwable failure) {
+        ClientException reason = new ClientException(ErrorCode.UNAVAILABLE, description + ": " + failure.getMessage());
         if (!isClosed.get()) {
             LOGGER.error("Closing gatewayId={}: {}", gatewayId, description, failure);
-            close(new ClientException(ErrorCode.UNAVAILABLE, description + ": " + failure.getMessage()));
+            close(reason);
         }
+        return reason;
     }
 
+    /** The next step closes the gateway, unless it has to look up instructions first. */
     private void handleRevocation(Receipt receipt) {
-        ClientException reason = new ClientException(
-                ErrorCode.REVOKED,
-                "the gateway was revoked at position=" + receipt.leaf().position());
-        for (PendingInstruction instruction : table.close(reason)) {
-            if (instruction.needsLookup) {
-                // It may have become final before the receipt stream's start, so REVOKED could be wrong.
-                instruction.outcome.completeExceptionally(reason);
+        revocation = receipt;
+        stopSending();
+        lookups.recordRevocation(receipt.leaf().ordinal());
+        for (PendingInstruction instruction : table.stopAdding(createRevocationError(receipt))) {
+            // Below historyEndOrdinal, an entry with an assigned number is another process's.
+            boolean mayBeOwn =
+                    instruction.isSupplied || (instruction.isPayloadSigned && historyEndOrdinal < streamOrdinal);
+            if (mayBeOwn && mayPrecedeStream(instruction)) {
+                lookups.addSequence(instruction.sequence);
             } else {
-                instruction.outcome.complete(instruction.createOutcome(receipt));
+                handleUnusedSequence(instruction.sequence);
             }
         }
-        close(reason);
+        table.signalCapacity();
+    }
+
+    private static ClientException createRevocationError(Receipt revocation) {
+        return new ClientException(
+                ErrorCode.REVOKED,
+                "the gateway was revoked at position=" + revocation.leaf().position());
+    }
+
+    private void stopSending() {
+        router.close();
+        if (historyCheck != null) {
+            historyCheck.close();
+        }
     }
 
     /** @param streamedReceipt the receipt that the router is delivering, or null after a lookup */
@@ -469,20 +511,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     }
 
     private void completeInstruction(PendingInstruction instruction, Receipt receipt) {
-        EntryLeaf leaf = receipt.leaf();
-        Outcome outcome = instruction.createOutcome(receipt);
-        if (outcome.status() == Outcome.Status.FINAL
-                && !instruction.isSupplied
-                && leaf.ordinal() < firstOrdinal
-                && (!isStartWrong || leaf.ordinal() < hintedOrdinal)) {
-            instruction.outcome.completeExceptionally(new ClientException(
-                    ErrorCode.UNAVAILABLE,
-                    "sequence=" + leaf.sequence() + " is final with an equal payload at ordinal=" + leaf.ordinal()
-                            + ", below the start's nextOrdinal=" + firstOrdinal
-                            + "; the GatewayStart is wrong, so an earlier process may have submitted that entry"));
-        } else {
-            instruction.outcome.complete(outcome);
-        }
+        instruction.outcome.complete(instruction.createOutcome(receipt, historyEndOrdinal));
     }
 
     private void releaseEnvelope(PendingEnvelope pending, @Nullable Receipt streamedReceipt) {

@@ -1,7 +1,8 @@
 package org.nauset.client.gateway;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,10 @@ final class InstructionTable {
     private static final int RETRY_DELAY_MILLIS = 100;
 
     private final TreeMap<Long, PendingInstruction> instructions = new TreeMap<>();
+
+    /** The numbers that are below the start's nextSequence, have been in flight, or are final. */
+    private final RangeSet<Long> usedSequences = TreeRangeSet.create();
+
     private final int sequenceWindow;
     private final int maxLimit;
     private int limit;
@@ -37,6 +42,7 @@ final class InstructionTable {
         maxLimit = settings.maxInFlightInstructions();
         limit = maxLimit;
         this.nextSequence = nextSequence;
+        usedSequences.add(Range.closedOpen(-1L, nextSequence));
     }
 
     /** Assigns the next sequence number. */
@@ -75,29 +81,38 @@ final class InstructionTable {
     synchronized PendingInstruction addInstruction(PendingInstruction instruction) {
         instructions.put(instruction.sequence, instruction);
         inFlightBytes += instruction.getPayloadBytes();
-        nextSequence = Math.max(nextSequence, instruction.sequence + 1);
+        markUsed(instruction.sequence);
         return instruction;
     }
 
     /** Notes that sequence is final, so that it is never assigned, and returns its open instruction if any. */
     synchronized @Nullable PendingInstruction removeInstruction(long sequence) {
-        nextSequence = Math.max(nextSequence, sequence + 1);
         PendingInstruction instruction = instructions.remove(sequence);
         if (instruction != null) {
             inFlightBytes -= instruction.getPayloadBytes();
+        } else {
+            markUsed(sequence);
         }
         return instruction;
     }
 
     /** Refuses all later instructions with reason, and returns the open ones in sequence order. */
-    synchronized List<PendingInstruction> close(ClientException reason) {
+    synchronized List<PendingInstruction> stopAdding(ClientException reason) {
         if (closeReason == null) {
             closeReason = reason;
         }
-        List<PendingInstruction> openInstructions = new ArrayList<>(instructions.values());
-        openInstructions.sort(Comparator.comparingLong(instruction -> instruction.sequence));
+        return List.copyOf(instructions.values());
+    }
+
+    /** Like {@link #stopAdding}, and removes the open instructions. */
+    synchronized List<PendingInstruction> close(ClientException reason) {
+        List<PendingInstruction> openInstructions = stopAdding(reason);
         instructions.clear();
         return openInstructions;
+    }
+
+    synchronized boolean isEmpty() {
+        return instructions.isEmpty();
     }
 
     /** Returns whether the limit is below the configured one. */
@@ -150,6 +165,11 @@ final class InstructionTable {
                 router.latencyMillis());
     }
 
+    private void markUsed(long sequence) {
+        nextSequence = Math.max(nextSequence, sequence + 1);
+        usedSequences.add(Range.closedOpen(sequence, sequence + 1));
+    }
+
     private long getLowestSequence(long newSequence) {
         return instructions.isEmpty() ? newSequence : instructions.firstKey();
     }
@@ -162,10 +182,13 @@ final class InstructionTable {
 
     private void checkCapacity(long sequence) {
         checkOpen();
-        // Every open instruction may be waiting for a lower number, so refusing that one could last for ever.
+        // Every open instruction may be waiting for a lower number, so refusing that one could last for ever. The
+        // lowest
+        // unused number exceeds the limit by one at most, since it is then the lowest in flight.
         boolean mayFillGap = sequence < getLowestSequence(sequence)
-                && instructions.size() < 2 * maxLimit
-                && inFlightBytes < 2 * MAX_IN_FLIGHT_BYTES;
+                && ((instructions.size() < 2 * maxLimit && inFlightBytes < 2 * MAX_IN_FLIGHT_BYTES)
+                        || (usedSequences.encloses(Range.closedOpen(-1L, sequence))
+                                && !usedSequences.contains(sequence)));
         if (!mayFillGap && !hasCapacity(sequence)) {
             refusedCount++;
             throw new ClientException(ApiErrors.createError(

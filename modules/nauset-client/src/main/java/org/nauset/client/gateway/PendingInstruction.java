@@ -50,8 +50,11 @@ final class PendingInstruction {
         return new Submission(sequence, outcome);
     }
 
-    /** @param receipt the receipt of this sequence number, or of the gateway's revocation */
-    Outcome createOutcome(Receipt receipt) {
+    /**
+     * @param receipt the receipt of this sequence number, or of the gateway's revocation
+     * @param historyEndOrdinal the entries below it existed before the gateway signed any number that it has assigned
+     */
+    Outcome createOutcome(Receipt receipt, long historyEndOrdinal) {
         EntryLeaf leaf = receipt.leaf();
         if (leaf.isExpiry()) {
             // Otherwise another process has signed this number with an earlier deadline.
@@ -62,8 +65,9 @@ final class PendingInstruction {
             return new Outcome(
                     leaf.kind() == EntryKind.CANCELLATION ? Outcome.Status.CANCELLED : Outcome.Status.REVOKED, receipt);
         }
-        // An equal payload under a number that this gateway has assigned but not signed is another process's payment.
-        boolean isOwn = (isSupplied || isPayloadSigned)
+        // An equal payload under a number that this gateway has assigned, but had not yet signed, is another process's
+        // payment.
+        boolean isOwn = (isSupplied || (isPayloadSigned && leaf.ordinal() >= historyEndOrdinal))
                 && (payload == null || EntryLeaf.computePayloadDigest(payload).equals(leaf.payloadDigest()));
         return new Outcome(isOwn ? Outcome.Status.FINAL : Outcome.Status.CONFLICT, receipt);
     }

@@ -1,41 +1,83 @@
 package org.nauset.client.gateway;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
 
 /**
- * Requests the receipts that may precede a gateway's receipt stream, in rounds, over a connection of its own. It moves
- * to the next validator after each round with an error. Only the event loop uses it.
+ * Requests the receipts that may precede a gateway's receipt stream, in rounds, over a connection of its own. A lookup
+ * that fails is dropped, unless a validator has answered PRUNED or the gateway is revoked. It then goes from one validator to the
+ * next until it is decided. Only the event loop uses it.
  */
-final class ReceiptLookups {
+final class ReceiptLookups implements GatewayConnection.Listener {
     interface Listener {
         void handleFoundReceipt(Receipt receipt);
 
-        /** @param error PRUNED if f + 1 validators have said so; any other code is one validator's claim */
-        void handleMissingReceipt(long sequence, ClientException error);
+        void handlePrunedReceipt(long sequence, ClientException error);
+
+        /** An honest validator that has the gateway's revocation has no entry with this number. */
+        void handleUnusedSequence(long sequence);
+
+        /** The owner must call {@link ReceiptLookups#runStep}. */
+        void handleEvent();
     }
 
     static final int ROUND_SIZE = 16;
+
     private static final long IDLE_MILLIS = 10_000;
+
+    /** The pause before the next validator is asked for the same numbers. */
+    private static final long RETRY_DELAY_MILLIS = 100;
+
+    private static final long STATUS_TIMEOUT_MILLIS = 3000;
+
+    /** What validators have answered for one sequence number. */
+    private static final class Evidence {
+        final BitSet denyingValidators = new BitSet();
+
+        /** From the first PRUNED on. */
+        @Nullable
+        ErrorTally errors;
+
+        boolean hasAnswer(int validatorIndex) {
+            return denyingValidators.get(validatorIndex) || (errors != null && errors.hasPrunedAnswer(validatorIndex));
+        }
+    }
 
     private final GatewayPorts ports;
     private final Listener listener;
-    /** By sequence number, the validators that have answered PRUNED. Bounded by the instructions in flight. */
-    private final TreeMap<Long, BitSet> queuedLookups = new TreeMap<>();
+
+    /** By sequence number, the undecided lookups. Bounded by the instructions in flight. */
+    private final Map<Long, Evidence> lookups = new HashMap<>();
+
+    /** The lookups that the present validator has yet to get. */
+    private final NavigableSet<Long> queuedSequences = new TreeSet<>();
 
     private @Nullable GatewayConnection connection;
     private int validatorIndex;
     private int openCount;
     private boolean needsNextValidator;
     private long roundEndMillis;
+
+    /** The ordinal of the gateway's revocation, or -1. */
+    private long revocationOrdinal = -1;
+
+    /** Whether the present validator has reported that it has the revocation. */
+    private boolean hasRevocation;
+
+    /** Long.MAX_VALUE unless a status request is open. */
+    private long statusDeadlineMillis = Long.MAX_VALUE;
 
     ReceiptLookups(GatewayPorts ports, Listener listener) {
         this.ports = ports;
@@ -47,95 +89,176 @@ final class ReceiptLookups {
     }
 
     void addSequence(long sequence) {
-        queuedLookups.computeIfAbsent(sequence, unusedSequence -> new BitSet());
-    }
-
-    void removeSequence(long sequence) {
-        queuedLookups.remove(sequence);
-    }
-
-    /** Asks another validator, because NOT_FOUND may have been a lie. Does nothing while a round is open. */
-    void repeatLookups(List<Long> sequences) {
-        if (openCount == 0) {
-            sequences.forEach(this::retryElsewhere);
+        if (lookups.putIfAbsent(sequence, new Evidence()) == null) {
+            queuedSequences.add(sequence);
         }
     }
 
-    void retryElsewhere(long sequence) {
-        needsNextValidator = true;
-        addSequence(sequence);
+    void removeSequence(long sequence) {
+        lookups.remove(sequence);
+        queuedSequences.remove(sequence);
     }
 
-    /** The validator of the round whose results the listener is getting. */
-    int getValidatorIndex() {
-        return validatorIndex;
+    /** Asks another validator, because NOT_FOUND may have been a lie. */
+    void repeatLookups(List<Long> sequences) {
+        needsNextValidator = needsNextValidator || (lookups.isEmpty() && !sequences.isEmpty());
+        sequences.forEach(this::addSequence);
+    }
+
+    /** From now on no number can become final, so NOT_FOUND from f + 1 validators that have the revocation decides a lookup. */
+    void recordRevocation(long ordinal) {
+        revocationOrdinal = ordinal;
+        close();
+        queuedSequences.addAll(lookups.keySet());
     }
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
-        if (openCount > 0) {
-            return Long.MAX_VALUE;
+        if (nowMillis >= statusDeadlineMillis) {
+            leaveValidator();
         }
-        if (!queuedLookups.isEmpty()) {
-            startRound();
-        } else if (nowMillis - roundEndMillis >= IDLE_MILLIS) {
-            close();
+        if (openCount > 0 || statusDeadlineMillis != Long.MAX_VALUE) {
+            return statusDeadlineMillis;
         }
-        return connection == null || openCount > 0 ? Long.MAX_VALUE : roundEndMillis + IDLE_MILLIS;
+        if (lookups.isEmpty()) {
+            if (nowMillis - roundEndMillis >= IDLE_MILLIS) {
+                close();
+            }
+            return connection == null ? Long.MAX_VALUE : roundEndMillis + IDLE_MILLIS;
+        }
+        if (needsNextValidator
+                || queuedSequences.isEmpty()
+                || !ports.getDirectory().hasValidator(validatorIndex)) {
+            if (nowMillis - roundEndMillis < RETRY_DELAY_MILLIS && nowMillis >= roundEndMillis) {
+                return roundEndMillis + RETRY_DELAY_MILLIS;
+            }
+            selectNextValidator(nowMillis);
+        }
+        return startRound(nowMillis);
     }
 
+    /** Discards the results of the open requests. */
     void close() {
         if (connection != null) {
             connection.close();
             connection = null;
         }
+        openCount = 0;
+        hasRevocation = false;
+        statusDeadlineMillis = Long.MAX_VALUE;
     }
 
-    private void startRound() {
-        if (needsNextValidator || !ports.getDirectory().hasValidator(validatorIndex)) {
-            needsNextValidator = false;
-            validatorIndex = ports.getDirectory().findSuccessor(validatorIndex);
-            close();
+    @Override
+    public void handleStatus(@Nullable GatewayStatus status) {
+        statusDeadlineMillis = Long.MAX_VALUE;
+        hasRevocation = status != null && status.getNextOrdinal() > revocationOrdinal;
+        if (!hasRevocation) {
+            leaveValidator();
         }
-        if (connection == null) {
-            // A failure of the connection also ends its lookups.
-            connection = ports.openConnection(validatorIndex, new GatewayConnection.Listener() {});
-        }
-        for (; openCount < ROUND_SIZE && !queuedLookups.isEmpty(); openCount++) {
-            Map.Entry<Long, BitSet> lookup = queuedLookups.pollFirstEntry();
-            connection.requestReceipt(
-                    lookup.getKey(),
-                    receipt -> {
-                        endLookup();
-                        listener.handleFoundReceipt(receipt);
-                    },
-                    error -> handleError(lookup.getKey(), lookup.getValue(), error));
-        }
+        listener.handleEvent();
     }
 
-    private void handleError(long sequence, BitSet prunedValidators, ClientException error) {
-        endLookup();
-        needsNextValidator = needsNextValidator || error.getCode() != ErrorCode.NOT_FOUND;
-        if (error.getCode() == ErrorCode.PRUNED) {
-            prunedValidators.set(validatorIndex);
-        }
-        int nextIndex = ports.getDirectory().findSuccessor(validatorIndex);
-        boolean isConclusive =
-                prunedValidators.cardinality() > ports.getCommittee().getFaultBound();
-        if (isConclusive || prunedValidators.isEmpty()) {
-            listener.handleMissingReceipt(sequence, error);
-        } else if (prunedValidators.get(nextIndex)) {
-            listener.handleMissingReceipt(
-                    sequence, new ClientException(ErrorCode.UNAVAILABLE, "every validator was asked"));
+    /** Open lookups fail by themselves. */
+    @Override
+    public void handleFailure(ClientException error) {
+        if (openCount == 0) {
+            leaveValidator();
+            listener.handleEvent();
         } else {
             needsNextValidator = true;
-            queuedLookups.put(sequence, prunedValidators);
-            runStep(roundEndMillis);
         }
     }
 
-    private void endLookup() {
+    /** A validator that gives no usable status has failed every lookup. */
+    private void leaveValidator() {
+        ClientException error = new ClientException(
+                ErrorCode.UNAVAILABLE, "validatorIndex=" + validatorIndex + " has not confirmed the revocation");
+        if (statusDeadlineMillis != Long.MAX_VALUE || (revocationOrdinal >= 0 && !hasRevocation)) {
+            List.copyOf(queuedSequences).forEach(sequence -> recordError(sequence, error));
+        }
+        close();
+        needsNextValidator = true;
+        roundEndMillis = ports.getMillis();
+    }
+
+    private void selectNextValidator(long nowMillis) {
+        close();
+        needsNextValidator = false;
+        validatorIndex = ports.getDirectory().findSuccessor(validatorIndex);
+        roundEndMillis = nowMillis;
+        queuedSequences.clear();
+        lookups.forEach((sequence, evidence) -> {
+            if (!evidence.hasAnswer(validatorIndex)) {
+                queuedSequences.add(sequence);
+            }
+        });
+    }
+
+    /** Returns when to call {@link #runStep} again. */
+    private long startRound(long nowMillis) {
+        if (queuedSequences.isEmpty()) {
+            return nowMillis + RETRY_DELAY_MILLIS;
+        }
+        if (connection == null) {
+            connection = ports.openConnection(validatorIndex, this);
+        }
+        if (revocationOrdinal >= 0 && !hasRevocation) {
+            statusDeadlineMillis = nowMillis + STATUS_TIMEOUT_MILLIS;
+            connection.requestStatus();
+            return statusDeadlineMillis;
+        }
+        for (; openCount < ROUND_SIZE && !queuedSequences.isEmpty(); openCount++) {
+            long sequence = queuedSequences.first();
+            queuedSequences.remove(sequence);
+            connection.requestReceipt(
+                    sequence,
+                    receipt -> endLookup(() -> {
+                        removeSequence(sequence);
+                        listener.handleFoundReceipt(receipt);
+                    }),
+                    error -> endLookup(() -> recordError(sequence, error)));
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void endLookup(Runnable resultHandler) {
         openCount--;
         roundEndMillis = ports.getMillis();
+        resultHandler.run();
+        listener.handleEvent();
+    }
+
+    private void recordError(long sequence, ClientException error) {
+        ErrorCode code = error.getCode();
+        needsNextValidator = needsNextValidator || (code != ErrorCode.NOT_FOUND && code != ErrorCode.PRUNED);
+        Evidence evidence = lookups.get(sequence);
+        if (evidence == null) {
+            return;
+        }
+        if (code == ErrorCode.PRUNED && evidence.errors == null) {
+            evidence.errors = new ErrorTally(ports::getCommittee, ports::getMillis);
+        }
+        if (code == ErrorCode.NOT_FOUND && hasRevocation) {
+            evidence.denyingValidators.set(validatorIndex);
+        }
+        if (evidence.errors != null) {
+            evidence.errors.addError(validatorIndex, error);
+        }
+        ClientException pruned = evidence.errors == null ? null : evidence.errors.findPrunedError();
+        if (pruned != null) {
+            removeSequence(sequence);
+            listener.handlePrunedReceipt(sequence, pruned);
+        } else if (countDenials(evidence) > ports.getCommittee().getFaultBound()) {
+            removeSequence(sequence);
+            listener.handleUnusedSequence(sequence);
+        } else if (evidence.errors == null && revocationOrdinal < 0) {
+            removeSequence(sequence);
+        }
+    }
+
+    private long countDenials(Evidence evidence) {
+        return evidence.denyingValidators.stream()
+                .filter(ports.getDirectory()::hasValidator)
+                .count();
     }
 }

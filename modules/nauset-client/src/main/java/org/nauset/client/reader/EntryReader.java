@@ -100,7 +100,10 @@ public final class EntryReader implements AutoCloseable {
         ReaderStatistics statistics = getStatistics();
         return new ClientException(
                 ErrorCode.UNAVAILABLE,
-                "no source has answered for position=" + nextPosition + " yet: certifiedPosition="
+                (driver.hasRecentCheckpoint()
+                                ? "no source has answered for position=" + nextPosition + " yet"
+                                : "no connected validator has shown a new checkpoint recently")
+                        + ": certifiedPosition="
                         + statistics.certifiedPosition() + ", connectionCount=" + statistics.connectionCount());
     }
 

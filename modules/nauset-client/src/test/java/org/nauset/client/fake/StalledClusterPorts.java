@@ -21,7 +21,7 @@ import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.GatewayStatus;
 
 /** Sixteen validators in simulated time that answer status calls and order nothing. */
-public final class StalledClusterPorts implements GatewayPorts {
+public class StalledClusterPorts implements GatewayPorts {
     private final List<Integer> connectedValidators = new ArrayList<>();
     private final List<Integer> dialedValidators = new ArrayList<>();
 

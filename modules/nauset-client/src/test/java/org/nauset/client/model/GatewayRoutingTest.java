@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.model.ModelMeasurements.Summary;
 import org.nauset.client.model.ModelScenario.Incident;
 import org.nauset.client.model.ModelScenario.Network;
@@ -146,6 +147,21 @@ class GatewayRoutingTest {
         assertThat(summary.settledP99Millis()).isLessThanOrEqualTo(6000);
         assertThat(summary.refusedCount()).isLessThanOrEqualTo(340);
         assertThat(summary.unfinishedCount()).isZero();
+    }
+
+    @Test
+    void finishesTheHistoryChecksOfAllGateways() {
+        Summary summary =
+                ModelCluster.runScenario(createScenario(Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK, Network.ATLANTIC));
+
+        assertThat(summary.unfinishedCount()).isZero();
+    }
+
+    /** Each of 9,000 gateways needs a handshake with a quorum. The worst window has a p99 of 24 s. */
+    @Test
+    @ExpectedToFail
+    void meetsTheLatencyTargetDuringTheHistoryChecksOfAllGateways() {
+        assertLatency(runScenario(Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK, Network.ATLANTIC), 3000, 3000);
     }
 
     @Test

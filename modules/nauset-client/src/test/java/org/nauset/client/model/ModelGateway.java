@@ -78,7 +78,11 @@ final class ModelGateway implements GatewayPorts {
 
     void submitInstruction() {
         try {
-            nextSequence = gateway.submit(PAYLOAD).sequence() + 1;
+            boolean isAssigned =
+                    cluster.scenario.incident() == ModelScenario.Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK
+                            && getMillis() > ModelScenario.ONSET_MILLIS;
+            nextSequence =
+                    (isAssigned ? gateway.submit(PAYLOAD) : gateway.submit(nextSequence, PAYLOAD)).sequence() + 1;
             submissionMillis.put(nextSequence - 1, getMillis());
             cluster.measurements.openCount++;
         } catch (ClientException exception) {

@@ -44,6 +44,7 @@ final class ModelLoad {
 
     void startIncident() {
         if (scenario.incident() == Incident.GATEWAY_RESTART
+                || scenario.incident() == Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK
                 || scenario.incident() == Incident.COLD_START
                 || scenario.incident() == Incident.COLD_START_WITH_WARM_UP) {
             gateways.forEach(ModelGateway::restartGateway);

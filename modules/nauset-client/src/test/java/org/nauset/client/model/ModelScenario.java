@@ -121,6 +121,8 @@ record ModelScenario(
         /** Gateways and such validators start at the same moment. */
         COLD_START_WITH_WARM_UP,
         GATEWAY_RESTART,
+        /** As GATEWAY_RESTART, and the gateways then assign the sequence numbers, so each first asks a quorum. */
+        GATEWAY_RESTART_WITH_HISTORY_CHECK,
         /** Ten slow gateways add 125% of the load for 20 s, in files. */
         FILES,
         /** Member 0 has half of the load, and its validator is killed. */

@@ -104,6 +104,19 @@ class EntryReaderTest {
     }
 
     @Test
+    void reportsAnIdleClusterOnlyWhileItsCheckpointsAdvance() {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 20)) {
+            FakeCluster.waitUntil(() -> reader.readBlock(Duration.ZERO) == null && reader.getLastError() == null);
+
+            cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.CUT_OFF));
+
+            FakeCluster.waitUntil(() -> reader.getLastError() != null);
+            assertThat(reader.getLastError()).hasMessageStartingWith("UNAVAILABLE");
+        }
+    }
+
+    @Test
     void reportsAKeyThatIsNotEnrolled() {
         Credentials unknown = Credentials.create(CallerRole.READER, 0, new byte[32]);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), unknown, 0)) {

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's view of the committee. It opens the client's connections, and fetches proofs from each validator that
+ * Keeps a client's committee current. It opens the client's connections, and fetches proofs from each validator that
  * reports a later epoch. Fetches from different validators overlap, so a false report delays no other for long. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles the failure.
@@ -59,13 +59,17 @@ public final class EpochFollower {
         directory = new ValidatorDirectory(store.getChain().getNewest().committee(), preferredValidators);
     }
 
-    /** The copy starts at the newest verified epoch, and learns of later ones by itself. */
+    /** The copy shares the verified epochs, and has fetches of its own. */
     public EpochFollower createCopy(Duration maxDelay) {
         return new EpochFollower(runtime, store, preferredValidators, maxDelay);
     }
 
-    /** The same object until the epoch changes. */
+    /** That of the newest epoch that any client of the context has verified. The same object until the epoch changes. */
     public ValidatorDirectory getDirectory() {
+        Committee newest = store.getChain().getNewest().committee();
+        if (newest.epoch() > directory.getCommittee().epoch()) {
+            adoptCommittee(newest);
+        }
         return directory;
     }
 
@@ -98,7 +102,7 @@ public final class EpochFollower {
     }
 
     private int getEpoch() {
-        return directory.getCommittee().epoch();
+        return getDirectory().getCommittee().epoch();
     }
 
     private synchronized CompletableFuture<?> scheduleFetch(
@@ -126,6 +130,7 @@ public final class EpochFollower {
         fetches.put(validatorIndex, new Fetch(reportedEpoch, nowNanos, completion));
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, eventLoop)
                 .execute(() -> {
+                    completeFetches();
                     if (!completion.isDone() && !eventLoop.isShuttingDown()) {
                         fetcher.get().whenComplete((result, failure) -> {
                             LOGGER.debug(
@@ -150,9 +155,8 @@ public final class EpochFollower {
                 .requestEpochs(knownEpoch, FETCH_TIMEOUT)
                 .thenComposeAsync(
                         reply -> {
-                            adoptCommittee(store.addProofs(knownEpoch, reply.getProofsList())
-                                    .getNewest()
-                                    .committee());
+                            store.addProofs(knownEpoch, reply.getProofsList());
+                            completeFetches();
                             return getEpoch() > knownEpoch && getEpoch() < reportedEpoch
                                     ? fetchEpochs(connection, reportedEpoch)
                                     : CompletableFuture.completedFuture(null);
@@ -160,15 +164,19 @@ public final class EpochFollower {
                         runtime.getWorkerExecutor());
     }
 
-    private void adoptCommittee(Committee committee) {
+    private synchronized void adoptCommittee(Committee committee) {
+        if (committee.epoch() > directory.getCommittee().epoch()) {
+            directory = new ValidatorDirectory(committee, preferredValidators);
+        }
+    }
+
+    /** Ends the fetches of the epochs that are known by now. */
+    private void completeFetches() {
+        int epoch = getEpoch();
         List<Fetch> finishedFetches;
         synchronized (this) {
-            if (committee.epoch() <= getEpoch()) {
-                return;
-            }
-            directory = new ValidatorDirectory(committee, preferredValidators);
             finishedFetches = fetches.values().stream()
-                    .filter(fetch -> fetch.reportedEpoch() <= committee.epoch())
+                    .filter(fetch -> fetch.reportedEpoch() <= epoch)
                     .toList();
             fetches.values().removeAll(finishedFetches);
         }

@@ -198,6 +198,7 @@ public final class GatewayClaim implements AutoCloseable {
             } else if (connections.containsKey(validatorIndex)) {
                 grantNanos.put(validatorIndex, requestNanos);
             }
+            errors.removeError(validatorIndex);
         } catch (ClientException error) {
             errors.addError(validatorIndex, error);
             closeConnection(connection);

@@ -1,9 +1,12 @@
 package org.nauset.client.internal.query;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +52,10 @@ public final class HedgedCaller implements AutoCloseable {
     }
 
     /**
-     * Asks each validator at most once per epoch.
+     * Asks each validator at most once per epoch, unless a quorum of the others has answered PRUNED.
      *
-     * @throws ClientException with a code that f + 1 validators report, or else UNAVAILABLE with failureMessage
+     * @throws ClientException NOT_FOUND from a quorum, a conclusive error of {@link ErrorTally}, or else UNAVAILABLE with
+     *     failureMessage
      */
     public <T> T callAnyValidator(
             Function<ValidatorConnection, CompletableFuture<T>> query, Duration timeout, String failureMessage) {
@@ -82,47 +86,60 @@ public final class HedgedCaller implements AutoCloseable {
             Duration timeout,
             String failureMessage) {
         ErrorTally errors = new ErrorTally(context::getCommittee);
-        List<Integer> validators = context.listValidators(credentials);
-        List<ValidatorConnection> connections = new ArrayList<>();
+        Queue<Integer> unaskedValidators = new ArrayDeque<>(context.listValidators(credentials));
+        Set<Integer> failedValidators = new HashSet<>();
+        Set<Integer> denyingValidators = new HashSet<>();
+        Map<Integer, ValidatorConnection> connections = new HashMap<>();
         BlockingQueue<Map.Entry<Integer, CompletableFuture<T>>> replies = new LinkedBlockingQueue<>();
         try {
-            int targetCount = 1;
-            int notFoundCount = 0;
-            int failureCount = 0;
-            while (failureCount < validators.size()
+            int addedCount = 1;
+            while ((!unaskedValidators.isEmpty() || !connections.isEmpty() || errors.hasPrunedQuorum())
                     && errors.findConclusiveError() == null
                     && context.getCommittee().epoch() == committee.epoch()) {
                 long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos);
                 if (remainingNanos <= 0) {
                     break;
                 }
-                while (connections.size() < Math.min(targetCount, validators.size())) {
-                    ValidatorConnection connection = openConnection(validators.get(connections.size()));
-                    connections.add(connection);
+                for (; addedCount > 0 && !unaskedValidators.isEmpty(); addedCount--) {
+                    int validatorIndex = unaskedValidators.remove();
+                    ValidatorConnection connection = openConnection(validatorIndex);
+                    connections.put(validatorIndex, connection);
                     CompletableFuture<T> reply = query.apply(connection);
-                    reply.whenComplete(
-                            (result, failure) -> replies.add(Map.entry(connection.getValidatorIndex(), reply)));
+                    reply.whenComplete((result, failure) -> replies.add(Map.entry(validatorIndex, reply)));
                 }
                 Map.Entry<Integer, CompletableFuture<T>> reply =
                         replies.poll(Math.min(HEDGE_DELAY_NANOS, remainingNanos), TimeUnit.NANOSECONDS);
-                targetCount = reply == null ? 2 * connections.size() : connections.size() + 2;
+                addedCount = reply == null ? connections.size() + failedValidators.size() : 2;
                 if (reply == null) {
+                    if (errors.hasPrunedQuorum()) {
+                        failedValidators.stream()
+                                .filter(index -> !errors.hasPrunedAnswer(index)
+                                        && !connections.containsKey(index)
+                                        && !unaskedValidators.contains(index))
+                                .toList()
+                                .forEach(unaskedValidators::add);
+                    }
                     continue;
                 }
+                int validatorIndex = reply.getKey();
                 try {
                     return ClientException.joinCall(reply.getValue());
                 } catch (ClientException error) {
-                    if (error.getCode() == ErrorCode.NOT_FOUND && ++notFoundCount > committee.getFaultBound()) {
+                    // A quorum includes an honest signer of every checkpoint that precedes the call.
+                    if (error.getCode() == ErrorCode.NOT_FOUND
+                            && denyingValidators.add(validatorIndex)
+                            && denyingValidators.size() >= committee.getQuorumSize()) {
                         throw error;
                     }
-                    failureCount++;
-                    errors.addError(reply.getKey(), error);
+                    closeConnection(Objects.requireNonNull(connections.remove(validatorIndex)));
+                    failedValidators.add(validatorIndex);
+                    errors.addError(validatorIndex, error);
                 }
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         } finally {
-            connections.forEach(this::closeConnection);
+            connections.values().forEach(this::closeConnection);
         }
         throw errors.createFailure(failureMessage);
     }

@@ -38,6 +38,11 @@ public interface GatewayConnection {
 
     void requestStatus();
 
+    /** Like {@link #requestStatus}, but the reply waits for the proof of any later epoch that the validator reports. */
+    default void requestStatusAndEpoch() {
+        requestStatus();
+    }
+
     void sendEnvelopes(List<Envelope> envelopes);
 
     void startReceipts(long fromOrdinal);

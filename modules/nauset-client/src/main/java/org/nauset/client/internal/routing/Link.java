@@ -121,6 +121,10 @@ final class Link {
         return roundTripMillis;
     }
 
+    long getStatusRequestMillis() {
+        return statusRequestMillis;
+    }
+
     long getLastSendMillis() {
         return lastSendMillis;
     }

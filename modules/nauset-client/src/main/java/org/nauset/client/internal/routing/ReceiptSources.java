@@ -87,6 +87,15 @@ final class ReceiptSources {
         return source != null && source.endOrdinal < source.awaitedOrdinal ? source.awaitedMillis : Long.MAX_VALUE;
     }
 
+    /** The age of the validator's stream, or -1 if it has none. */
+    long findStreamAgeMillis(int validatorIndex, long nowMillis) {
+        return sources.stream()
+                .filter(source -> source.link.validatorIndex == validatorIndex)
+                .mapToLong(source -> nowMillis - source.startMillis)
+                .findFirst()
+                .orElse(-1);
+    }
+
     boolean isEmpty() {
         return sources.isEmpty();
     }

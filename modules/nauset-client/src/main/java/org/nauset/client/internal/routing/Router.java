@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
@@ -31,6 +32,9 @@ public final class Router {
         /** An input from a validator has been processed, and the owner must call {@link Router#runStep}. */
         void handleEvent();
     }
+
+    /** How often the owner must call {@link #pollEpoch}. */
+    public static final long EPOCH_POLL_INTERVAL_MILLIS = 5000;
 
     /** Half of what a validator orders in one latency, which leaves room for its other gateways. */
     private static final int WINDOW_UNIT_COUNT = 4;
@@ -159,8 +163,24 @@ public final class Router {
         return Math.max(dueMillis, nowMillis + MIN_STEP_INTERVAL_MILLIS);
     }
 
+    /** Validators report their epoch only with a reply, so an idle gateway asks its links in turn. */
+    public void pollEpoch() {
+        long nowMillis = ports.getMillis();
+        if (envelopes.getCount() == 0 && nowMillis - timing.getReceiptMillis() >= EPOCH_POLL_INTERVAL_MILLIS) {
+            pool.getLinks().stream()
+                    .filter(link -> !link.isAwaitingStatus())
+                    .min(Comparator.comparingLong(Link::getStatusRequestMillis))
+                    .ifPresent(link -> link.requestStatus(nowMillis));
+        }
+    }
+
     public long getNextOrdinal() {
         return sources.getNextOrdinal();
+    }
+
+    /** The age of the validator's receipt stream, or -1 if it has none. */
+    public long findStreamAgeMillis(int validatorIndex) {
+        return sources.findStreamAgeMillis(validatorIndex, ports.getMillis());
     }
 
     /** Gives up the receipt at the next ordinal. */

@@ -1,6 +1,5 @@
 package org.nauset.client.internal.transport;
 
-import com.google.common.net.InetAddresses;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
@@ -89,16 +88,16 @@ public final class ClientRuntime implements AutoCloseable {
     }
 
     /** Does not block. All of the channel's I/O and callbacks run on eventLoop. */
+    @SuppressWarnings("deprecation") // The alternative to nameResolverFactory is a registry for the whole process.
     public ManagedChannel openChannel(Member member, EventLoop eventLoop) {
         if (eventLoop.isShuttingDown()) {
             throw new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
         }
-        NetworkAddress address =
-                addressOverrides.getOrDefault(member.memberIndex(), NetworkAddress.parse(member.clientAddress()));
-        NettyChannelBuilder builder = InetAddresses.isInetAddress(address.host())
-                ? NettyChannelBuilder.forAddress(address.resolveAddress())
-                : NettyChannelBuilder.forAddress(address.host(), address.port());
-        return builder.eventLoopGroup(eventLoop)
+        NetworkAddress override = addressOverrides.get(member.memberIndex());
+        return NettyChannelBuilder.forTarget(AddressResolverProvider.TARGET)
+                .nameResolverFactory(
+                        new AddressResolverProvider(override == null ? member.clientAddress() : override.toString()))
+                .eventLoopGroup(eventLoop)
                 .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // Keeps this socket's ephemeral port from blocking a validator that restarts on the same host.

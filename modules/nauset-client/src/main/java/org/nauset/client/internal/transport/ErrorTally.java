@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,7 +18,7 @@ public final class ErrorTally {
     /** Enough to ask 150 validators in turn. Older errors belong to another incident. */
     private static final long ERROR_LIFETIME_MILLIS = 300_000;
 
-    /** After a quorum has failed, the time for one more validator to answer. The remaining ones may all be faulty. */
+    /** After a quorum has answered PRUNED, the time for another validator to deliver. The remaining ones may all be faulty. */
     private static final long ANSWER_TIMEOUT_MILLIS = 10_000;
 
     private record Failure(ClientException error, long timeMillis) {}
@@ -26,24 +27,38 @@ public final class ErrorTally {
     private final LongSupplier clockMillis;
     private final Map<Integer, Failure> failures = new LinkedHashMap<>();
     private final Map<Integer, ClientException> errors = Maps.transformValues(failures, Failure::error);
-    /** When the set of failed validators last grew. */
-    private long growthMillis;
+    private final IntToLongFunction silenceMillis;
+
+    /** While a quorum's last errors are PRUNED, ANSWER_TIMEOUT_MILLIS after that began. */
+    private long answerDeadlineMillis = Long.MAX_VALUE;
 
     public ErrorTally(Supplier<Committee> committee) {
         this(committee, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     }
 
     public ErrorTally(Supplier<Committee> committee, LongSupplier clockMillis) {
+        this(committee, clockMillis, validatorIndex -> -1);
+    }
+
+    /** @param silenceMillis by validator index, how long its open stream has delivered nothing, or -1 if it has none */
+    public ErrorTally(Supplier<Committee> committee, LongSupplier clockMillis, IntToLongFunction silenceMillis) {
         this.committee = committee;
         this.clockMillis = clockMillis;
+        this.silenceMillis = silenceMillis;
     }
 
     public void addError(int validatorIndex, ClientException error) {
         long nowMillis = clockMillis.getAsLong();
         failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > ERROR_LIFETIME_MILLIS);
-        if (failures.put(validatorIndex, new Failure(error, nowMillis)) == null) {
-            growthMillis = nowMillis;
+        if (!hasPrunedQuorum()) {
+            answerDeadlineMillis = nowMillis + ANSWER_TIMEOUT_MILLIS;
         }
+        failures.put(validatorIndex, new Failure(error, nowMillis));
+    }
+
+    /** The validator has served a request. */
+    public void removeError(int validatorIndex) {
+        failures.remove(validatorIndex);
     }
 
     /** The validator has accepted the key, as one with a new disk does once it has caught up. */
@@ -54,9 +69,14 @@ public final class ErrorTally {
         }
     }
 
-    /** Whether an honest validator is among those whose last error has this code. */
-    public boolean isConfirmed(ErrorCode code) {
-        return countErrors(code) > committee.get().getFaultBound();
+    public boolean hasPrunedAnswer(int validatorIndex) {
+        ClientException error = errors.get(validatorIndex);
+        return error != null && error.getCode() == ErrorCode.PRUNED;
+    }
+
+    /** If true, asking the other validators again will yield the data or {@link #findPrunedError}. */
+    public boolean hasPrunedQuorum() {
+        return countErrors(ErrorCode.PRUNED) >= committee.get().getQuorumSize();
     }
 
     public void clear() {
@@ -64,27 +84,44 @@ public final class ErrorTally {
     }
 
     /**
-     * Returns an error that makes further attempts pointless, or null. A validator that lags or retains little honestly
-     * reports NOT_ENROLLED or PRUNED, so those count only after every validator has failed or timed out. A quorum
-     * includes an honest signer of every enrolment's block, so it suffices for NOT_ENROLLED.
+     * Returns an error that makes further attempts pointless, or null. A validator that lags honestly reports NOT_ENROLLED,
+     * so that needs a quorum, which includes an honest signer of every enrolment's block.
      */
     public @Nullable ClientException findConclusiveError() {
         Committee current = committee.get();
-        long failedCount = streamErrors().count();
-        boolean hasTriedAll = failedCount >= current.listRecipients().size()
-                || (failedCount >= current.getQuorumSize()
-                        && clockMillis.getAsLong() - growthMillis >= ANSWER_TIMEOUT_MILLIS);
-        boolean isUnknownToQuorum = countErrors(ErrorCode.NOT_ENROLLED) >= current.getQuorumSize();
-        for (ClientException error : errors.values()) {
-            ErrorCode code = error.getCode();
-            boolean isCandidate = !error.isRetryable()
-                    || (isUnknownToQuorum && code == ErrorCode.NOT_ENROLLED)
-                    || (hasTriedAll && (code == ErrorCode.NOT_ENROLLED || code == ErrorCode.PRUNED));
-            if (isCandidate && isConfirmed(code)) {
-                return error;
-            }
+        return streamErrors()
+                .filter(error -> error.getCode() == ErrorCode.NOT_ENROLLED
+                        ? countErrors(error.getCode()) >= current.getQuorumSize()
+                        : !error.isRetryable() && countErrors(error.getCode()) > current.getFaultBound())
+                .findFirst()
+                .orElseGet(this::findPrunedError);
+    }
+
+    /**
+     * The library's only rule for PRUNED. Honest validators differ in what they retain, so a quorum must have answered it, and each
+     * other validator must have been asked and still fail, or deliver nothing, ANSWER_TIMEOUT_MILLIS later.
+     */
+    public @Nullable ClientException findPrunedError() {
+        if (!hasPrunedQuorum()
+                || !committee.get().listRecipients().stream().allMatch(member -> lacksData(member.memberIndex()))) {
+            return null;
         }
-        return null;
+        return streamErrors()
+                .filter(error -> error.getCode() == ErrorCode.PRUNED)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private boolean lacksData(int validatorIndex) {
+        if (hasPrunedAnswer(validatorIndex)) {
+            return true;
+        }
+        long streamSilenceMillis = silenceMillis.applyAsLong(validatorIndex);
+        if (streamSilenceMillis >= 0) {
+            return streamSilenceMillis >= ANSWER_TIMEOUT_MILLIS && clockMillis.getAsLong() >= answerDeadlineMillis;
+        }
+        Failure failure = failures.get(validatorIndex);
+        return failure != null && failure.timeMillis() >= answerDeadlineMillis;
     }
 
     private long countErrors(ErrorCode code) {

@@ -22,6 +22,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ReceiptBatch;
@@ -66,12 +67,14 @@ final class GrpcGatewayConnection implements GatewayConnection {
 
     @Override
     public void requestStatus() {
-        connection
-                .callUnaryWithoutDelay(
-                        NausetGrpc.getGetGatewayStatusMethod(),
-                        GetGatewayStatusRequest.getDefaultInstance(),
-                        STATUS_TIMEOUT)
-                .whenCompleteAsync(createCallback(listener::handleStatus, this::handleStatusError), eventLoop);
+        reportStatus(connection.callUnaryWithoutDelay(
+                NausetGrpc.getGetGatewayStatusMethod(), GetGatewayStatusRequest.getDefaultInstance(), STATUS_TIMEOUT));
+    }
+
+    @Override
+    public void requestStatusAndEpoch() {
+        reportStatus(connection.callUnary(
+                NausetGrpc.getGetGatewayStatusMethod(), GetGatewayStatusRequest.getDefaultInstance(), STATUS_TIMEOUT));
     }
 
     @Override
@@ -111,6 +114,10 @@ final class GrpcGatewayConnection implements GatewayConnection {
         isClosed = true;
         receiptStream = null;
         connection.close();
+    }
+
+    private void reportStatus(CompletableFuture<GatewayStatus> reply) {
+        reply.whenCompleteAsync(createCallback(listener::handleStatus, this::handleStatusError), eventLoop);
     }
 
     private <T> BiConsumer<T, @Nullable Throwable> createCallback(

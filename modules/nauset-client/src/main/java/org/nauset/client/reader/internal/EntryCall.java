@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -41,8 +42,13 @@ final class EntryCall {
 
     private @Nullable ClientException endError;
     private boolean isChunkRequested = true;
+    private boolean hasNewEntries;
+    private boolean hasDelivered;
     private boolean isPaused;
     private boolean isClosed;
+
+    /** When the call last began to wait for entries. */
+    private long waitStartNanos = System.nanoTime();
 
     /** Must run on eventLoop. No handler is called after {@link #close}. */
     EntryCall(
@@ -71,6 +77,16 @@ final class EntryCall {
     void setPaused(boolean isPaused) {
         this.isPaused = isPaused;
         scheduleStep(() -> {});
+    }
+
+    /** How long the validator has owed entries. */
+    long getSilenceMillis() {
+        return isChunkRequested ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNanos) : 0;
+    }
+
+    /** Whether the validator has sent any entry. */
+    boolean hasDelivered() {
+        return hasDelivered;
     }
 
     void close() {
@@ -112,12 +128,15 @@ final class EntryCall {
                 && pendingBlocks.stream().mapToLong(PendingBlock::sizeBytes).sum() < MAX_PENDING_BYTES) {
             getResult(headerCheck);
             isChunkRequested = true;
+            waitStartNanos = hasNewEntries ? System.nanoTime() : waitStartNanos;
             call.request(1);
         }
     }
 
     private void addChunk(EntryChunk chunk) {
         isChunkRequested = false;
+        hasNewEntries = !chunk.getEntries().isEmpty();
+        hasDelivered = hasDelivered || hasNewEntries;
         BlockAssembler.EncodedBlock encoded = assembler.addChunk(chunk);
         Checkpoint checkpoint = assembler.getCheckpoint();
         if (encoded != null) {

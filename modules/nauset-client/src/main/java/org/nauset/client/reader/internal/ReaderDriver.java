@@ -38,6 +38,9 @@ public final class ReaderDriver implements AutoCloseable {
     /** Covers a TLS handshake between continents in a JVM that has just started. */
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
+    /** An idle cluster with a quorum certifies two blocks per second. */
+    private static final long CHECKPOINT_TIMEOUT_MILLIS = 5000;
+
     private final ClientContext context;
     private final Credentials credentials;
     private final EventLoop eventLoop;
@@ -61,6 +64,10 @@ public final class ReaderDriver implements AutoCloseable {
     private volatile ReaderStatistics statistics;
     private volatile boolean isUpToDate;
     private volatile @Nullable BlockHeader newestHeader;
+
+    /** When newestHeader was last replaced. The first one may have any age. */
+    private volatile long advanceMillis = -CHECKPOINT_TIMEOUT_MILLIS;
+
     private boolean isStarted;
 
     /** @param pinnedIndex the only validator to read from, or null */
@@ -71,7 +78,7 @@ public final class ReaderDriver implements AutoCloseable {
         eventLoop = context.selectEventLoop();
         this.pinnedIndex = pinnedIndex;
         directory = context.getDirectory();
-        errors = new ErrorTally(context::getCommittee);
+        errors = new ErrorTally(context::getCommittee, this::getNowMillis, this::findSilenceMillis);
         selector = pinnedIndex != null
                 ? SourceSelector.createPinned(fromPosition, new Port(), new SplittableRandom())
                 : new SourceSelector(
@@ -115,7 +122,12 @@ public final class ReaderDriver implements AutoCloseable {
         return lastError;
     }
 
-    /** Whether a responsive source has supplied every entry that is known to be final. */
+    /** False if the cluster has stopped, or the reader reaches only validators that are cut off from it. */
+    public boolean hasRecentCheckpoint() {
+        return getNowMillis() - advanceMillis < CHECKPOINT_TIMEOUT_MILLIS;
+    }
+
+    /** Whether checkpoints advance, and a responsive source has supplied every entry that they cover. */
     public boolean isUpToDate() {
         return isUpToDate;
     }
@@ -167,7 +179,7 @@ public final class ReaderDriver implements AutoCloseable {
                 event.run();
                 updateValidators();
                 selector.advanceTime(getNowMillis());
-                isUpToDate = selector.isUpToDate();
+                isUpToDate = selector.isUpToDate() && hasRecentCheckpoint();
                 if (isUpToDate) {
                     lastError = null;
                 }
@@ -188,6 +200,12 @@ public final class ReaderDriver implements AutoCloseable {
                     directory.getCommittee().getFaultBound(),
                     index -> directory.isUnchanged(index, previous));
         }
+    }
+
+    /** A pinned reader's indexes are not those of validators, but its first PRUNED is conclusive. */
+    private long findSilenceMillis(int validatorIndex) {
+        EntryCall call = calls.get(validatorIndex);
+        return call == null ? -1 : call.getSilenceMillis();
     }
 
     private int countPreferred() {
@@ -237,6 +255,7 @@ public final class ReaderDriver implements AutoCloseable {
         runWhenDone(linkIndex, verdict, () -> {
             if (verdict.join()) {
                 if (isNewest(checkpoint.header())) {
+                    advanceMillis = newestHeader == null ? advanceMillis : getNowMillis();
                     newestHeader = checkpoint.header();
                 }
                 selector.handleStatus(linkIndex, endPosition, getNowMillis());
@@ -276,6 +295,12 @@ public final class ReaderDriver implements AutoCloseable {
         LOGGER.debug("A reader's call failed: {}", error.getMessage());
         lastError = error;
         errors.addError(getValidatorIndex(linkIndex), error);
+        // On a slow link, status calls time out behind the entries of a working stream.
+        calls.forEach((index, call) -> {
+            if (call.hasDelivered()) {
+                errors.removeError(index);
+            }
+        });
         ClientException conclusive = pinnedIndex != null && isConclusiveIfPinned ? error : errors.findConclusiveError();
         if (conclusive != null) {
             conclusiveError.set(conclusive);

@@ -64,6 +64,10 @@ final class SourceSelector {
 
     private State state = State.STREAMING;
     private long timeoutMillis = STEP_MILLIS;
+
+    /** The next missing position when the timeout last grew. */
+    private long timeoutPosition = -1;
+
     private int targetSourceCount = 1;
     private int waveCount;
     private long stepStartMillis;
@@ -227,7 +231,13 @@ final class SourceSelector {
                 closeSlowSources(nowMillis);
                 startStep(progressMillis < STEP_MILLIS, nowMillis);
             } else {
-                timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, timeoutMillis * TIMEOUT_GROWTH_FACTOR);
+                // A race may discard an incomplete block, so the timeout must grow until one block fits into it.
+                timeoutMillis = Math.min(
+                        Math.max(
+                                MAX_TIMEOUT_MILLIS,
+                                buffer.getReceivedPosition() == timeoutPosition ? 2 * timeoutMillis : 0),
+                        timeoutMillis * TIMEOUT_GROWTH_FACTOR);
+                timeoutPosition = buffer.getReceivedPosition();
                 meter.resetDelay();
                 finishRace(nowMillis);
             }

@@ -12,8 +12,14 @@ import org.nauset.protocol.grpc.ErrorCode;
 /** Seven validators, so f is 2 and a quorum is 5. Times are simulated. */
 class ErrorTallyTest {
     private long nowMillis;
+
+    /** Of validator 6's stream. */
+    private long silenceMillis = -1;
+
     private final ErrorTally errors = new ErrorTally(
-            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis()::createCommittee, () -> nowMillis);
+            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis()::createCommittee,
+            () -> nowMillis,
+            index -> index == 6 ? silenceMillis : -1);
 
     @Test
     void concludesNothingFromOneDiskReplacementPerHour() {
@@ -25,20 +31,44 @@ class ErrorTallyTest {
     }
 
     @Test
-    void concludesPrunedOnlyAfterAQuorumAndATimeoutSinceTheLastNewAnswer() {
+    void concludesPrunedOnlyAfterAQuorumAndANewFailureOfEveryOtherValidator() {
+        addErrors(ErrorCode.UNAVAILABLE, 0, 1, 2, 3, 4, 5, 6);
         addErrors(ErrorCode.PRUNED, 0, 1, 2, 3);
         nowMillis += 60_000;
+        addErrors(ErrorCode.UNAVAILABLE, 4, 5, 6);
         assertThat(errors.findConclusiveError()).isNull();
 
-        for (int validatorIndex = 4; validatorIndex < 6; validatorIndex++) {
-            addErrors(ErrorCode.PRUNED, validatorIndex);
-            nowMillis += 9_999;
-            assertThat(errors.findConclusiveError()).isNull();
-        }
-
-        addErrors(ErrorCode.PRUNED, 0);
+        addErrors(ErrorCode.PRUNED, 4);
+        nowMillis += 9_999;
+        addErrors(ErrorCode.UNAVAILABLE, 5, 6);
         nowMillis++;
+        addErrors(ErrorCode.UNAVAILABLE, 5);
+        assertThat(errors.findConclusiveError()).isNull();
+
+        addErrors(ErrorCode.UNAVAILABLE, 6);
         assertThat(errors.findConclusiveError()).hasMessageStartingWith("PRUNED");
+    }
+
+    @Test
+    void concludesNothingWhileAStreamDelivers() {
+        addErrors(ErrorCode.PRUNED, 0, 1, 2, 3, 4, 5);
+        nowMillis += 60_000;
+        addErrors(ErrorCode.UNAVAILABLE, 6);
+
+        silenceMillis = 9_999;
+        assertThat(errors.findConclusiveError()).isNull();
+        silenceMillis = 10_000;
+        assertThat(errors.findConclusiveError()).hasMessageStartingWith("PRUNED");
+    }
+
+    @Test
+    void concludesNotEnrolledOnlyFromAQuorum() {
+        addErrors(ErrorCode.UNAVAILABLE, 4, 5, 6);
+        addErrors(ErrorCode.NOT_ENROLLED, 0, 1, 2, 3);
+        assertThat(errors.findConclusiveError()).isNull();
+
+        addErrors(ErrorCode.NOT_ENROLLED, 4);
+        assertThat(errors.findConclusiveError()).hasMessageStartingWith("NOT_ENROLLED");
     }
 
     private void addErrors(ErrorCode code, int... validatorIndexes) {

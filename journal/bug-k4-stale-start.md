@@ -1,0 +1,28 @@
+# A stale start took an earlier payment's receipt for its own
+
+**Found by.** The developers (models), by reading, for a validator that hides the history (K4).
+
+**Symptom.** With too low a `nextSequence` and payloads equal to earlier ones, payments that were never made would be `FINAL`.
+
+**Cause.** The gateway believed its first validator's status, and a receipt counted as its own if the number and the payload
+matched.
+
+**Fix.** Before it signs the first payload under a number that it has assigned, `HistoryCheck` asks a quorum for the key's entry
+count. It takes the (f + 1)-th highest report, which an honest validator has reached, and accepts it once a quorum has reported no
+more. That quorum includes an honest signer of every earlier checkpoint. Validators are polled until they agree, and a reply waits
+for the proof of any later epoch. A receipt below the result gives `CONFLICT`. Errors, timeouts and stale validators count for
+nothing.
+
+**Rejected or failed.** f + 1 validators are too few, because the honest one may lag. The highest report cannot be used
+unverified: a liar would turn a new payment into `CONFLICT`. Comparing block time with the gateway's clock would make safety
+depend on that clock. Checking at every `open` would also charge applications that never need it.
+
+**Test.** `GatewayHistoryTest.reportsEarlierEqualPaymentsAsConflictsWithFFaultyValidators` and
+`signsNothingWhileOnlyLiarsAndLaggingValidatorsDenyTheHistory`; both failed without the fix.
+
+**Cost.** A quorum of TLS handshakes at a gateway's first `submit(payload)`, and 1 s more if one of them is silent. In the model
+of 9,000 gateways and 64 validators that all restart together, the worst window's p99 rose from under 1 s to 23.6 s, with 71
+handshakes per gateway and 13,042 refusals (at a tenth of the scale); nothing remained unfinished. That misses the 3 s, and
+`GatewayRoutingTest.meetsTheLatencyTargetDuringTheHistoryChecksOfAllGateways` is expected to fail. Numbers that the application
+supplies need no check, so the routing model and the lab's load generator, which both keep a journal, now supply theirs. Their
+limits are unchanged, but they no longer cover the start of `submit(payload)`.

@@ -1,0 +1,112 @@
+package org.nauset.client.internal.transport;
+
+import com.google.common.net.InetAddresses;
+import io.grpc.EquivalentAddressGroup;
+import io.grpc.NameResolver;
+import io.grpc.NameResolverProvider;
+import io.grpc.Status;
+import io.grpc.StatusOr;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.file.NetworkAddress;
+
+/**
+ * Resolves one validator's address for its channel, whose calls fail as UNAVAILABLE if that is impossible. gRPC's own resolver throws
+ * for a host that is invalid in a URI, such as one with an underscore.
+ */
+final class AddressResolverProvider extends NameResolverProvider {
+    static final String TARGET = "nauset:///validator";
+
+    private final String address;
+
+    /** @param address any text that a member has announced */
+    AddressResolverProvider(String address) {
+        this.address = address;
+    }
+
+    @Override
+    public NameResolver newNameResolver(URI target, NameResolver.Args arguments) {
+        return new AddressResolver(arguments);
+    }
+
+    @Override
+    public String getDefaultScheme() {
+        return URI.create(TARGET).getScheme();
+    }
+
+    @Override
+    protected boolean isAvailable() {
+        return true;
+    }
+
+    @Override
+    protected int priority() {
+        return 0;
+    }
+
+    private final class AddressResolver extends NameResolver {
+        private final Args arguments;
+        private @Nullable Listener2 listener;
+
+        AddressResolver(Args arguments) {
+            this.arguments = arguments;
+        }
+
+        /** The channel overrides it. */
+        @Override
+        public String getServiceAuthority() {
+            return "validator";
+        }
+
+        @Override
+        public void start(Listener2 resultListener) {
+            listener = resultListener;
+            refresh();
+        }
+
+        @Override
+        public void refresh() {
+            Listener2 resultListener = Objects.requireNonNull(listener);
+            Objects.requireNonNull(arguments.getOffloadExecutor()).execute(() -> {
+                ResolutionResult result = ResolutionResult.newBuilder()
+                        .setAddressesOrError(resolveAddresses())
+                        .build();
+                arguments.getSynchronizationContext().execute(() -> resultListener.onResult2(result));
+            });
+        }
+
+        @Override
+        public void shutdown() {}
+
+        /** Blocks. */
+        private StatusOr<List<EquivalentAddressGroup>> resolveAddresses() {
+            try {
+                NetworkAddress parsed = NetworkAddress.parse(address);
+                // Proxy settings are looked up by URI.
+                SocketAddress proxied = InetAddresses.isInetAddress(parsed.host())
+                                || URI.create("//" + parsed).getHost() == null
+                        ? null
+                        : arguments
+                                .getProxyDetector()
+                                .proxyFor(InetSocketAddress.createUnresolved(parsed.host(), parsed.port()));
+                return StatusOr.fromValue(
+                        proxied != null
+                                ? List.of(new EquivalentAddressGroup(proxied))
+                                : Stream.of(InetAddress.getAllByName(parsed.host()))
+                                        .map(host ->
+                                                new EquivalentAddressGroup(new InetSocketAddress(host, parsed.port())))
+                                        .toList());
+            } catch (IOException | IllegalArgumentException exception) {
+                return StatusOr.fromStatus(Status.UNAVAILABLE.withDescription(
+                        "cannot resolve address=" + address + ": " + exception.getMessage()));
+            }
+        }
+    }
+}

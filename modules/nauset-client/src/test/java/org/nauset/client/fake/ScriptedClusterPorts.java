@@ -1,0 +1,201 @@
+package org.nauset.client.fake;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+
+/** Sixteen validators in simulated time, so f is 5, with one gateway's entries. Receipt streams are slower than other calls. */
+public final class ScriptedClusterPorts extends StalledClusterPorts {
+    public enum Fault {
+        NONE,
+        DOWN,
+        /** Accepts connections, and never answers. */
+        FROZEN,
+        /** Reports that it is not current. */
+        STALE,
+        /** Denies every entry, and streams them all the same. */
+        DENYING,
+        /** Reports 1,000 further entries, and denies every receipt. */
+        EXAGGERATING,
+        /** Has none of the entries. */
+        LAGGING,
+        PRUNED
+    }
+
+    private static final long STREAM_DELAY_MILLIS = 300;
+
+    private final List<Receipt> receipts = new ArrayList<>();
+    private final Map<Integer, Fault> faults = new HashMap<>();
+
+    /** The connections with a lower number deliver nothing any more. */
+    private int firstLiveConnection;
+
+    public void setFault(Fault fault, int firstIndex, int endIndex) {
+        IntStream.range(firstIndex, endIndex).forEach(index -> faults.put(index, fault));
+    }
+
+    /** The open connections stop forwarding, without a reset. */
+    public void dropConnectionState() {
+        firstLiveConnection = listDialedValidators().size();
+    }
+
+    /** Does nothing if the number is final or the gateway is revoked. */
+    public void addEntry(EntryKind kind, long sequence, Bytes payload) {
+        if ((!kind.isRegistration() && findReceipt(sequence).isPresent())
+                || receipts.stream().anyMatch(receipt -> receipt.leaf().kind() == EntryKind.REVOCATION)) {
+            return;
+        }
+        int ordinal = receipts.size();
+        EntryLeaf leaf = new EntryLeaf(
+                ordinal, kind, 0, Digest.ZERO, ordinal, sequence, EntryLeaf.computePayloadDigest(payload));
+        BlockHeader header = new BlockHeader(
+                ordinal + 1L, Digest.ZERO, ordinal, 1, 0, Digest.ZERO, Digest.ZERO, getMillis(), Digest.ZERO, 0);
+        receipts.add(new Receipt(
+                leaf, Bytes.EMPTY, new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES]))));
+    }
+
+    public int getEntryCount() {
+        return receipts.size();
+    }
+
+    @Override
+    public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
+        return new Connection(validatorIndex, listener, super.openConnection(validatorIndex, listener));
+    }
+
+    private Optional<Receipt> findReceipt(long sequence) {
+        return receipts.stream()
+                .filter(receipt -> !receipt.leaf().kind().isRegistration()
+                        && receipt.leaf().sequence() == sequence)
+                .findFirst();
+    }
+
+    private final class Connection implements GatewayConnection {
+        private final int connectionNumber = listDialedValidators().size() - 1;
+        private final int validatorIndex;
+        private final Listener listener;
+        private final GatewayConnection countedConnection;
+        private int streamCount;
+        private boolean isClosed;
+
+        Connection(int validatorIndex, Listener listener, GatewayConnection countedConnection) {
+            this.validatorIndex = validatorIndex;
+            this.listener = listener;
+            this.countedConnection = countedConnection;
+        }
+
+        @Override
+        public void requestStatus() {
+            long lowestOpenSequence = 0;
+            while (findReceipt(lowestOpenSequence).isPresent()) {
+                lowestOpenSequence++;
+            }
+            GatewayStatus status = switch (getFault()) {
+                case STALE -> null;
+                case DENYING, LAGGING -> GatewayStatus.getDefaultInstance();
+                default ->
+                    GatewayStatus.newBuilder()
+                            .setLowestOpenSequence(lowestOpenSequence)
+                            .setNextOrdinal(receipts.size() + (getFault() == Fault.EXAGGERATING ? 1000L : 0))
+                            .build();
+            };
+            scheduleReply(1, () -> listener.handleStatus(status), listener::handleFailure);
+        }
+
+        @Override
+        public void sendEnvelopes(List<Envelope> envelopes) {
+            scheduleReply(
+                    1,
+                    () -> envelopes.forEach(envelope -> addEntry(
+                            envelope.getKind(),
+                            envelope.getFirstSequence(),
+                            envelope.getPayloads().get(0))),
+                    listener::handleFailure);
+        }
+
+        @Override
+        public void startReceipts(long fromOrdinal) {
+            streamReceipts(++streamCount, (int) fromOrdinal);
+        }
+
+        @Override
+        public void stopReceipts() {
+            streamCount++;
+        }
+
+        @Override
+        public void requestReceipt(
+                long sequence, Consumer<Receipt> receiptHandler, Consumer<ClientException> errorHandler) {
+            Optional<Receipt> receipt = findReceipt(sequence);
+            Fault fault = getFault();
+            ErrorCode code = fault == Fault.STALE
+                    ? ErrorCode.UNAVAILABLE
+                    : fault == Fault.PRUNED && receipt.isPresent() ? ErrorCode.PRUNED : ErrorCode.NOT_FOUND;
+            scheduleReply(
+                    1,
+                    () -> receipt.filter(found -> fault == Fault.NONE)
+                            .ifPresentOrElse(
+                                    receiptHandler, () -> errorHandler.accept(new ClientException(code, "test"))),
+                    errorHandler);
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            countedConnection.close();
+        }
+
+        private void streamReceipts(int streamNumber, int fromOrdinal) {
+            scheduleReply(
+                    STREAM_DELAY_MILLIS,
+                    () -> {
+                        if (streamNumber != streamCount) {
+                            return;
+                        }
+                        if (getFault() == Fault.PRUNED && fromOrdinal == 0) {
+                            listener.handleFailure(new ClientException(ErrorCode.PRUNED, "test"));
+                            return;
+                        }
+                        int ordinal = fromOrdinal;
+                        for (; getFault() != Fault.LAGGING && ordinal < receipts.size() && !isClosed; ordinal++) {
+                            listener.handleReceipts(List.of(receipts.get(ordinal)), ordinal + 1L);
+                        }
+                        streamReceipts(streamNumber, ordinal);
+                    },
+                    listener::handleFailure);
+        }
+
+        private void scheduleReply(long delayMillis, Runnable reply, Consumer<ClientException> errorHandler) {
+            scheduleTask(delayMillis, () -> {
+                if (isClosed || getFault() == Fault.FROZEN || connectionNumber < firstLiveConnection) {
+                    return;
+                }
+                if (getFault() == Fault.DOWN) {
+                    errorHandler.accept(new ClientException(ErrorCode.UNAVAILABLE, "test"));
+                } else {
+                    reply.run();
+                }
+            });
+        }
+
+        private Fault getFault() {
+            return faults.getOrDefault(validatorIndex, Fault.NONE);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package org.nauset.client.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.client.fake.ScriptedClusterPorts;
+import org.nauset.client.fake.ScriptedClusterPorts.Fault;
+import org.nauset.client.gateway.Outcome.Status;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
+
+/** The outcomes of a gateway whose key has earlier entries, in simulated time. Validator 0 is its home, and f is 5. */
+class GatewayHistoryTest {
+    private static final Bytes PAYLOAD = Bytes.wrap(new byte[] {1});
+
+    private final ScriptedClusterPorts ports = new ScriptedClusterPorts();
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "DOWN", "FROZEN", "STALE", "DENYING", "EXAGGERATING", "LAGGING"})
+    void reportsEarlierEqualPaymentsAsConflictsWithFFaultyValidators(Fault fault) {
+        addPayments(0, 3);
+        ports.setFault(fault, 0, 5);
+
+        List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 4);
+
+        assertThat(runForStatuses(submissions))
+                .containsExactly(Status.CONFLICT, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
+    }
+
+    @Test
+    void reportsEarlierEqualPaymentsAboveAGapAsConflicts() {
+        addPayments(1, 3);
+
+        List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 4);
+
+        assertThat(runForStatuses(submissions))
+                .containsExactly(Status.FINAL, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
+    }
+
+    @Test
+    void signsNothingWhileOnlyLiarsAndLaggingValidatorsDenyTheHistory() {
+        addPayments(0, 1);
+        ports.setFault(Fault.DENYING, 0, 5);
+        ports.setFault(Fault.LAGGING, 5, 10);
+        ports.setFault(Fault.STALE, 10, 16);
+        Gateway gateway = openGateway(GatewayStart.FIRST_USE);
+        List<Submission> submissions = submitPayments(gateway, 2);
+
+        ports.runUntil(30_000);
+
+        assertThat(ports.getEntryCount()).isEqualTo(1);
+        assertThat(gateway.getLastError()).hasMessageContaining("quorumSize=11");
+        ports.setFault(Fault.NONE, 5, 16);
+        assertThat(runForStatuses(submissions)).containsExactly(Status.CONFLICT, Status.FINAL);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "DOWN", "FROZEN", "DENYING", "EXAGGERATING"})
+    void reportsAnAcknowledgedPaymentAsFinalAfterTheRevocation(Fault fault) {
+        addPayments(0, 1);
+        ports.addEntry(EntryKind.REVOCATION, 0, Bytes.EMPTY);
+        ports.setFault(fault, 0, 5);
+        ports.setFault(Fault.LAGGING, 5, 10);
+
+        Gateway gateway = openGateway(new GatewayStart(1, 2, Map.of(0L, PAYLOAD, 1L, PAYLOAD), Set.of()));
+
+        assertThat(runForStatuses(gateway.getResumedSubmissions())).containsExactly(Status.FINAL, Status.REVOKED);
+        assertThatThrownBy(() -> gateway.submit(PAYLOAD)).hasMessageStartingWith("REVOKED");
+        assertThat(ports.getConnectionCount()).isZero();
+    }
+
+    @Test
+    void findsAllAcknowledgedPaymentsAfterTheFirst() {
+        addPayments(0, 200);
+        Map<Long, Bytes> payloads =
+                LongStream.range(0, 200).boxed().collect(Collectors.toMap(sequence -> sequence, sequence -> PAYLOAD));
+        Gateway gateway = openGateway(new GatewayStart(200, 200, payloads, Set.of()));
+
+        ports.runUntil(3000);
+
+        assertThat(gateway.getResumedSubmissions())
+                .allMatch(resumed -> resumed.outcome().isDone());
+    }
+
+    @Test
+    void completesTheOutcomeOfAReceiptThatTheListenerHasAtTheClose() {
+        AtomicReference<Gateway> gateway = new AtomicReference<>();
+        gateway.set(Gateway.open(
+                ports,
+                GatewaySettings.DEFAULTS,
+                GatewayStart.FIRST_USE,
+                receipt -> gateway.get().close()));
+
+        assertThat(runForStatuses(submitPayments(gateway.get(), 1))).containsExactly(Status.FINAL);
+    }
+
+    @Test
+    void closesAfterACheckedExceptionOfTheListener() {
+        List<Long> ordinals = new ArrayList<>();
+        Gateway gateway = Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {
+            ordinals.add(receipt.leaf().ordinal());
+            GatewayHistoryTest.<RuntimeException>throwUndeclared(new IOException("expected by the test"));
+        });
+        List<Submission> submissions = submitPayments(gateway, 2);
+
+        ports.runUntil(60_000);
+
+        assertThat(ordinals).containsExactly(0L);
+        assertThat(gateway.waitForTermination()).isDone();
+        assertThat(submissions).allMatch(submission -> submission.outcome().isCompletedExceptionally());
+    }
+
+    /** With a start ordinal of 0, the receipt stream needs the receipt; otherwise a lookup does. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void findsAReceiptAtTheOnlyArchiveAfterItsRestart(long nextOrdinal) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 15);
+        ports.setFault(Fault.DOWN, 15, 16);
+        Gateway gateway = openGateway(new GatewayStart(nextOrdinal, 1, Map.of(), Set.of()));
+        Submission submission = gateway.submit(0, PAYLOAD);
+
+        ports.runUntil(9000);
+        ports.setFault(Fault.NONE, 15, 16);
+
+        assertThat(runForStatuses(List.of(submission))).containsExactly(Status.FINAL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void reportsPrunedOnlyWithAQuorumOfSuchAnswers(long nextOrdinal) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 10);
+        ports.setFault(Fault.DOWN, 10, 16);
+        Gateway gateway = openGateway(new GatewayStart(nextOrdinal, 1, Map.of(), Set.of()));
+        Submission submission = gateway.submit(0, PAYLOAD);
+
+        ports.runUntil(60_000);
+        assertThat(submission.outcome()).isNotDone();
+
+        ports.setFault(Fault.PRUNED, 10, 11);
+        assertThatThrownBy(() -> runForStatuses(List.of(submission))).hasMessageContaining("PRUNED");
+    }
+
+    @Test
+    void acceptsTheLowestUnusedNumberAfterADescendingSeries() {
+        Gateway gateway = Gateway.open(
+                ports, GatewaySettings.DEFAULTS.withMaxInFlightInstructions(2), GatewayStart.FIRST_USE, receipt -> {});
+        LongStream.of(9, 8, 7, 6).forEach(sequence -> gateway.submit(sequence, PAYLOAD));
+
+        assertThatThrownBy(() -> gateway.submit(1, PAYLOAD)).hasMessageStartingWith("OVERLOADED");
+        assertThat(gateway.submit(0, PAYLOAD).sequence()).isZero();
+        assertThatThrownBy(() -> gateway.submit(1, PAYLOAD)).hasMessageStartingWith("OVERLOADED");
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <E extends Throwable> void throwUndeclared(Throwable exception) throws E {
+        throw (E) exception;
+    }
+
+    private void addPayments(long firstSequence, long endSequence) {
+        LongStream.range(firstSequence, endSequence)
+                .forEach(sequence -> ports.addEntry(EntryKind.INSTRUCTION, sequence, PAYLOAD));
+    }
+
+    private Gateway openGateway(GatewayStart start) {
+        return Gateway.open(ports, GatewaySettings.DEFAULTS, start, receipt -> {});
+    }
+
+    private static List<Submission> submitPayments(Gateway gateway, int count) {
+        return Stream.generate(() -> gateway.submit(PAYLOAD)).limit(count).toList();
+    }
+
+    private List<Status> runForStatuses(List<Submission> submissions) {
+        ports.runUntil(ports.getMillis() + 120_000);
+        assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
+        return submissions.stream()
+                .map(submission -> submission.outcome().join().status())
+                .toList();
+    }
+}

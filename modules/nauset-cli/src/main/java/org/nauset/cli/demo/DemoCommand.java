@@ -28,6 +28,7 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.validator.peer.LoopbackPorts;
 import picocli.CommandLine.Command;
 
 /** {@code nauset demo}. */
@@ -44,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        try (TemporaryCluster cluster = new TemporaryCluster()) {
+        try (TemporaryCluster cluster = new TemporaryCluster(LoopbackPorts::reservePorts)) {
             System.err.printf("Starting %d validator processes...%n", VALIDATOR_COUNT);
             ClusterLayout layout = cluster.startCluster(VALIDATOR_COUNT, VALIDATOR_COUNT, TIMEOUT);
             ClientConfig readerConfig = ClientConfig.read(layout.getReaderConfigFile());

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.LocalCluster;
@@ -18,24 +20,41 @@ import org.nauset.validator.peer.LoopbackPorts;
 
 /** A cluster in a temporary directory. Closing it, or a signal that ends this JVM, stops and deletes it. */
 final class TemporaryCluster implements AutoCloseable {
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private final IntUnaryOperator portAllocator;
     private final Path directory = Files.createTempDirectory("nauset-demo-");
     private boolean isClosed;
 
-    TemporaryCluster() throws IOException {
+    /** @param portAllocator returns the first of that many consecutive ports */
+    TemporaryCluster(IntUnaryOperator portAllocator) throws IOException {
+        this.portAllocator = portAllocator;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "nauset-demo-cleanup"));
     }
 
     ClusterLayout startCluster(int validatorCount, int gatewayCount, Duration timeout)
             throws IOException, InterruptedException {
-        List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
-                validatorCount,
-                List.of(ValidatorAddresses.LOOPBACK_HOST),
-                LoopbackPorts.reservePorts(validatorCount * ValidatorAddresses.PORTS_PER_VALIDATOR));
-        synchronized (this) {
-            TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(directory, addresses, gatewayCount));
+        int portCount = validatorCount * ValidatorAddresses.PORTS_PER_VALIDATOR;
+        for (int attempt = 1; ; attempt++) {
+            int basePort = portAllocator.applyAsInt(portCount);
+            List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
+                    validatorCount, List.of(ValidatorAddresses.LOOPBACK_HOST), basePort);
+            Path clusterDirectory = directory.resolve(Integer.toString(attempt));
+            synchronized (this) {
+                TestClusterWriter.writeCluster(
+                        TestClusterOptions.createDefaults(clusterDirectory, addresses, gatewayCount));
+            }
+            try {
+                LocalCluster.open(clusterDirectory).startValidators(timeout);
+                return new ClusterLayout(clusterDirectory);
+            } catch (CommandException e) {
+                // Another program can bind a port between its choice and its validator's start.
+                if (attempt == MAX_ATTEMPT_COUNT
+                        || IntStream.range(basePort, basePort + portCount).allMatch(LoopbackPorts::isPortFree)) {
+                    throw e;
+                }
+            }
         }
-        LocalCluster.open(directory).startValidators(timeout);
-        return new ClusterLayout(directory);
     }
 
     @Override

@@ -9,6 +9,8 @@ from reduction import MAX_P99_MILLIS
 
 WINDOW_SECONDS = 10
 MAX_TIMESTAMP_ERROR_MILLIS = 1000
+# These liars put other validators' envelopes into their units. All others hold envelopes as an honest validator does.
+COPYING_ACTIONS = {"flood", "forge", "forged_copies"}
 # After a disk loss, a validator repeats its recovery after up to this long.
 RECOVERY_DELAY_SECONDS = 8
 # A validator that votes has signed one of this many newest rounds.
@@ -116,16 +118,16 @@ def check_block_time(scenario, shards, checks_latency, violations):
     """Compares receipts' timestamps with the gateways' clocks. Returns the largest errors, also of exempt receipts."""
     postdated_millis = max((shard["postdated_millis"] for shard in shards.values()), default=0)
     backdated = [(millis, int(seconds)) for shard in shards.values() for seconds, millis in shard["backdated_millis"].items()]
-    has_liars = bool(schedule.select_validators(scenario, schedule.LYING_ACTIONS))
+    has_copiers = bool(schedule.select_validators(scenario, COPYING_ACTIONS))
     stall_free_seconds = select_quorum_seconds(scenario) if checks_latency else []
     if schedule.has_correct_clock_majority(scenario):
         if postdated_millis > MAX_TIMESTAMP_ERROR_MILLIS:
             violations.add_violation("block_time", f"a receipt is dated {postdated_millis} ms after its arrival")
         for millis, seconds in backdated:
-            # After a stall, the bound needs an honest creator with a correct clock, and no record names the creator.
+            # After a stall, the bound needs a creator that holds envelopes by a correct clock, and no record names the creator.
             fault_seconds = seconds - scenario["load"].get("warmup_seconds", 0)
             skewed = schedule.select_skewed_validators(scenario, fault_seconds - WINDOW_SECONDS, math.inf)
-            if millis > MAX_TIMESTAMP_ERROR_MILLIS and (seconds in stall_free_seconds or not (has_liars or skewed)):
+            if millis > MAX_TIMESTAMP_ERROR_MILLIS and (seconds in stall_free_seconds or not (has_copiers or skewed)):
                 message = f"a receipt is dated {millis} ms before its submission at seconds={fault_seconds}"
                 violations.add_violation("block_time", message)
     return {"max_postdated_ms": postdated_millis, "max_backdated_ms": max(backdated, default=(0, 0))[0]}

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
@@ -113,7 +114,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     private final Deque<Generation> generations = new ArrayDeque<>();
     private final BitSet forgers = new BitSet();
     private boolean hasEpochEnded;
-    private UnitTime time = new UnitTime(0, 0, Long.MIN_VALUE);
+    private UnitTime time = new UnitTime(0, 0, Long.MIN_VALUE, 0);
 
     /** @param isFaulty true for a creator that is proven faulty, whose copies are ignored */
     public AncestorEnvelopes(int validatorCount, UnitGraph graph, ClientRegistry registry, IntPredicate isFaulty) {
@@ -144,6 +145,15 @@ public final class AncestorEnvelopes implements UnitAncestry {
     @Override
     public long getMaxAcceptedMillis() {
         return time.maxAcceptedMillis();
+    }
+
+    @Override
+    public boolean mayPrecedePassedDeadline(Envelope envelope) {
+        return envelope.hasDeadlines()
+                && IntStream.range(0, envelope.getPayloads().size())
+                        .mapToLong(envelope::getDeadlineMillis)
+                        .anyMatch(deadlineMillis ->
+                                time.minBlockMillis() <= deadlineMillis && deadlineMillis < time.clockMillis());
     }
 
     @Override

@@ -1,14 +1,20 @@
 package org.nauset.consensus.creation;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -26,6 +32,11 @@ public final class UnitClock {
      */
     private static final int REFRESH_ROUND_COUNT = 5;
 
+    /** The longest delay of a connected validator: the transport's timeout, and the promised latency. */
+    private static final long MAX_UNIT_DELAY_MILLIS = 3000;
+    /** The difference between correct clocks. */
+    private static final long MAX_SKEW_MILLIS = 50;
+
     private final CoreContext context;
     private final UnitGraph graph;
     private final OrderingHistory history;
@@ -36,6 +47,9 @@ public final class UnitClock {
     private final NavigableMap<Long, Long> unorderedMillis = new TreeMap<>();
     /** The monotonic creation times of ordered own units, by the round from which all strong parents have later timestamps. */
     private final NavigableMap<Long, Long> orderedMillis = new TreeMap<>();
+
+    /** The values that the causal bound has had, from the newest that is MAX_UNIT_DELAY_MILLIS old. */
+    private final NavigableSet<Long> causalBoundsMillis = new TreeSet<>();
 
     private long previousRound;
 
@@ -54,10 +68,15 @@ public final class UnitClock {
         long timestampMillis = clampTimestamp(clockMillis);
         addAncestors(parents, timestampMillis);
         long ancestorAgeMillis = Math.max(0, clockMillis - OrderingHistory.selectMajorityMillis(ancestorMillis));
-        long ancestorsCreatedMillis = Math.max(nowMillis - ancestorAgeMillis, updateCausalBound(round));
+        long ancestorsCreatedMillis =
+                Math.max(nowMillis - ancestorAgeMillis, updateReleaseBound(round, parents, clockMillis - nowMillis));
         unorderedMillis.put(round, nowMillis);
         previousRound = round;
-        return new UnitTime(clockMillis, timestampMillis, ancestorsCreatedMillis + MAX_LAG_MILLIS);
+        return new UnitTime(
+                clockMillis,
+                timestampMillis,
+                ancestorsCreatedMillis + MAX_LAG_MILLIS,
+                clockMillis - (nowMillis - ancestorsCreatedMillis));
     }
 
     /** Returns the timestamp of a unit that is created when the own clock shows clockMillis. */
@@ -88,6 +107,43 @@ public final class UnitClock {
     }
 
     /**
+     * Returns the causal bound. It covers only a quorum, which may hold no majority of correct clocks. So while slower
+     * validators could complete one, it returns a bound that is old enough for their units to have arrived too.
+     *
+     * @param wallOffsetMillis the own wall clock less the monotonic one
+     */
+    private long updateReleaseBound(long round, List<UnitReference> parents, long wallOffsetMillis) {
+        long boundMillis = updateCausalBound(round);
+        if (boundMillis == Long.MIN_VALUE) {
+            return boundMillis;
+        }
+        causalBoundsMillis.add(boundMillis);
+        // The slow clocks also limit the strong parents' timestamps, so those must have been created late enough too.
+        long arrivedMillis = Math.min(context.getNowMillis(), boundMillis + MAX_LEAD_MILLIS) - MAX_UNIT_DELAY_MILLIS;
+        long delayedBoundMillis = Objects.requireNonNullElse(causalBoundsMillis.floor(arrivedMillis), Long.MIN_VALUE);
+        causalBoundsMillis.headSet(delayedBoundMillis).clear();
+        return mayHaveCorrectMajority(round, parents, boundMillis + wallOffsetMillis - MAX_SKEW_MILLIS)
+                ? delayedBoundMillis
+                : boundMillis;
+    }
+
+    /** False if no majority is both connected and without a strong parent whose clock is below minClockMillis. */
+    private boolean mayHaveCorrectMajority(long round, List<UnitReference> parents, long minClockMillis) {
+        BitSet creators = new BitSet();
+        IntStream.range(0, ancestorMillis.length)
+                .filter(creator -> creator == context.getOwnIndex()
+                        || context.ports().network().getSendCapacityBytes(creator) > 0)
+                .forEach(creators::set);
+        for (UnitReference reference : parents) {
+            AdmittedUnit parent = reference.round() == round - 1 ? graph.findUnit(reference) : null;
+            if (parent != null && hasSpaceForClock(parent) && parent.getClockMillis() < minClockMillis) {
+                creators.clear(reference.creator());
+            }
+        }
+        return creators.cardinality() > ancestorMillis.length / 2;
+    }
+
+    /**
      * Returns a monotonic time that precedes the creation of every strong parent of round. It uses no wall clock and advances
      * whenever an own unit is ordered, so wrong clocks cannot keep envelopes queued.
      */
@@ -108,6 +164,23 @@ public final class UnitClock {
 
     private long getNewestClockMillis(int creator) {
         AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(creator), creator);
-        return newest == null ? genesisMillis : newest.getClockMillis();
+        if (newest == null) {
+            return genesisMillis;
+        }
+        // Of two consecutive units, one has its creator's clock.
+        AdmittedUnit previous = hasSpaceForClock(newest)
+                ? null
+                : graph.findFirstUnit(newest.getReference().round() - 1, creator);
+        return previous == null
+                ? newest.getClockMillis()
+                : Math.max(newest.getClockMillis(), previous.getClockMillis());
+    }
+
+    /** Only a unit's first envelope may displace its clock frame. */
+    private boolean hasSpaceForClock(AdmittedUnit unit) {
+        return unit.getEnvelopeCount() != 1
+                || unit.getClockMillis() != unit.getHeader().timestampMillis()
+                || UnitPayload.hasSpaceForClock(
+                        1, unit.getPayloadBytes(), context.cluster().getParameters());
     }
 }

@@ -66,6 +66,8 @@ public final class UnitCreator {
     private long createdMillis;
     private long broadcastMillis;
     private boolean isSyncing;
+    /** The previous unit needed a clock frame and had no space for it, so the next one takes no envelope. */
+    private boolean hasOmittedClock;
 
     public UnitCreator(
             CoreContext context,
@@ -173,7 +175,8 @@ public final class UnitCreator {
                 Stream.concat(strongParents.stream(), weakParents.stream()).toList());
         // A record takes a unit by itself, so that it always fits.
         ControlRecord record = records.get();
-        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, record != null);
+        boolean isHolding = record != null || (time.isClamped() && hasOmittedClock);
+        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, isHolding);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
@@ -195,6 +198,7 @@ public final class UnitCreator {
                         context.keys().beaconShareKey().sign(UnitHeader.createBeaconMessage(signingContext, round))));
         header.checkStructure(context.cluster().getCommittee());
         Unit unit = new Unit(SignedHeader.sign(signingContext, context.keys().validatorKey(), header), payload);
+        hasOmittedClock = UnitPayload.readClockMillis(unit) != time.clockMillis();
         ownEnvelopes.addUnit(unit.getReference(), envelopes, content.getEnvelopeIndexes());
 
         ValidatorStore store = context.ports().store();

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -307,12 +309,19 @@ public final class SubmissionQueue implements EnvelopeQueue {
         }
         // Newer submissions of other members may precede older ones in the queue, and must not block them.
         List<Submission> deferred = new ArrayList<>();
+        // A gateway's later envelopes wait behind one that must expire, because a block skips those that are out of
+        // order.
+        Set<Digest> expiringClients = new HashSet<>();
         double availableCost = ramp.startUnit(queued.getCost(), nowMillis);
         Submission next;
         while ((next = queued.peekSubmission()) != null
                 && availableCost > 0
                 && outstandingCost - queued.getCost() < MAX_IN_FLIGHT_COST) {
-            if (next.acceptedMillis > ancestry.getMaxAcceptedMillis()) {
+            if (ancestry.mayPrecedePassedDeadline(next.envelope)) {
+                expiringClients.add(next.envelope.getClientId());
+            }
+            if (next.acceptedMillis > ancestry.getMaxAcceptedMillis()
+                    || expiringClients.contains(next.envelope.getClientId())) {
                 queued.removeSubmission();
                 deferred.add(next);
                 continue;

@@ -18,6 +18,11 @@ public final class FakeAncestry implements UnitAncestry {
     }
 
     @Override
+    public boolean mayPrecedePassedDeadline(Envelope envelope) {
+        return false;
+    }
+
+    @Override
     public boolean needsClockFrame() {
         return false;
     }

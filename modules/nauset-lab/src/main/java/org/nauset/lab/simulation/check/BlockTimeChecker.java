@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
@@ -26,6 +27,8 @@ public final class BlockTimeChecker {
     private static final long TOLERANCE_MILLIS = 1000;
     /** Wrong clocks or liars end no envelope's wait in fewer rounds. */
     private static final int MIN_WAITING_ROUNDS = 5;
+    /** A validator whose units take longer does not count as connected. */
+    private static final long MAX_UNIT_DELAY_MILLIS = 3000;
     /** A unit that is ordered closer to the floor than this may have lost ancestors to it. */
     private static final int MIN_ANCESTOR_ROUNDS = 6;
 
@@ -66,8 +69,9 @@ public final class BlockTimeChecker {
      * Call whenever an honest validator sends an own unit.
      *
      * @param skewEndMicros the simulated time since which its clock has been correct; -1 if it always was
+     * @param correctPeerCounter the honest peers that have had a correct clock and a connection to it since a simulated time
      */
-    public void recordUnit(Unit unit, long skewEndMicros) {
+    public void recordUnit(Unit unit, long skewEndMicros, LongToIntFunction correctPeerCounter) {
         UnitHeader header = unit.getHeader();
         int creator = header.creator();
         if (header.round() <= newestRounds[creator]) {
@@ -92,7 +96,7 @@ public final class BlockTimeChecker {
         boolean isAccurate = isClockCorrect && isClockKnown && header.timestampMillis() == clockMillis;
         sentUnits.get(creator).put(header.round(), new SentUnit(getTrueMillis(), isAccurate));
         if (isClockCorrect && !envelopes.isEmpty()) {
-            recordEnvelopes(unit, envelopes);
+            recordEnvelopes(unit, envelopes, correctPeerCounter);
         }
     }
 
@@ -119,7 +123,7 @@ public final class BlockTimeChecker {
         }
     }
 
-    private void recordEnvelopes(Unit unit, List<Envelope> envelopes) {
+    private void recordEnvelopes(Unit unit, List<Envelope> envelopes, LongToIntFunction correctPeerCounter) {
         UnitHeader header = unit.getHeader();
         long minMillis = convertToMillis(envelopes.stream()
                         .mapToLong(ledger::getSigningMicros)
@@ -129,7 +133,12 @@ public final class BlockTimeChecker {
         Map.Entry<Long, SentUnit> earlier =
                 sentUnits.get(header.creator()).floorEntry(header.round() - MIN_WAITING_ROUNDS);
         boolean hasWaited = earlier != null && earlier.getValue().sentMillis() >= minMillis;
-        if (!hasWaited || hasMajority(header, (_, parent) -> parent.isAccurate())) {
+        // A majority of correct clocks counts even if it is slower than the quorum.
+        long sinceMicros =
+                (minMillis - genesis.timestampMillis() - MAX_UNIT_DELAY_MILLIS) * EventScheduler.MICROS_PER_MILLI;
+        boolean awaitsMajority = getTrueMillis() < minMillis + MAX_UNIT_DELAY_MILLIS
+                && correctPeerCounter.applyAsInt(sinceMicros) + 1 >= majority;
+        if (!hasWaited || awaitsMajority || hasMajority(header, (_, parent) -> parent.isAccurate())) {
             earliestBlockMillis.put(unit.getReference(), minMillis);
         }
     }

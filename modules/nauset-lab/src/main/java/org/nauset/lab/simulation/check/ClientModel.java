@@ -65,8 +65,14 @@ public final class ClientModel {
                 deadlines.put(sequence, new SignedDeadline(payload, envelope.getDeadlineMillis((int)
                         (sequence - envelope.getFirstSequence()))));
             }
+            // A unit may still hold an older envelope for an entry that is final.
+            boolean isFinal = envelope.getKind().isRegistration()
+                    ? envelope.getKind() == EntryKind.ENROLMENT && isEnrolled
+                    : isSequenceFinal(sequence);
             long key = computeKey(envelope.getKind(), sequence++);
-            signingMicros.putIfAbsent(key, context.getNowMicros());
+            if (!isFinal) {
+                signingMicros.putIfAbsent(key, context.getNowMicros());
+            }
             signedEntries
                     .computeIfAbsent(key, unusedKey -> new HashMap<>())
                     .merge(new SignedEntry(envelope.getKind(), payload), envelope.isOrdered(), Boolean::logicalAnd);

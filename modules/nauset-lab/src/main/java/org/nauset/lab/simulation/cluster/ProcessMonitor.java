@@ -226,12 +226,22 @@ final class ProcessMonitor {
                         + cluster.ledger.getHonestHeight());
     }
 
+    private int countCorrectPeers(long sinceMicros) {
+        return (int) checkers.committee().members().stream()
+                .map(member -> cluster.getValidators().get(member.memberIndex()))
+                .filter(peer -> peer.isHonest()
+                        && peer.getSkewEndMicros() < Math.max(0, sinceMicros)
+                        && cluster.network.isConnectedSince(index, peer.getIndex(), sinceMicros))
+                .count();
+    }
+
     private void checkSentMessage(PeerMessage message) {
         switch (message) {
             case UnitMessage unitMessage -> {
                 checkSentHeader(unitMessage.unit().signedHeader());
                 if (unitMessage.unit().getHeader().creator() == committeeIndex) {
-                    checkers.blockTime().recordUnit(unitMessage.unit(), validator.getSkewEndMicros());
+                    checkers.blockTime()
+                            .recordUnit(unitMessage.unit(), validator.getSkewEndMicros(), this::countCorrectPeers);
                 }
             }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());

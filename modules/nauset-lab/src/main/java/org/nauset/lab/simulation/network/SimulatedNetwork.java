@@ -39,6 +39,7 @@ public final class SimulatedNetwork {
         final Lane liveLane;
         final Lane bulkLane;
         boolean isConnected;
+        long connectedMicros;
         /** Set while the sender has muted the recipient. */
         @Nullable
         Frame forkProof;
@@ -206,6 +207,10 @@ public final class SimulatedNetwork {
         receiveLimits.get(validatorIndex).setRate(bytesPerSecond);
     }
 
+    public boolean isConnectedSince(int first, int second, long sinceMicros) {
+        return links[first][second].isConnected && links[first][second].connectedMicros <= sinceMicros;
+    }
+
     public long getSentBytes(int sender) {
         return Stream.of(links[sender]).mapToLong(link -> link.sentBytes).sum();
     }
@@ -330,6 +335,8 @@ public final class SimulatedNetwork {
                 if (canConnect(first, second)) {
                     links[first][second].isConnected = true;
                     links[second][first].isConnected = true;
+                    links[first][second].connectedMicros = context.getNowMicros();
+                    links[second][first].connectedMicros = context.getNowMicros();
                     notifyEndpoint(first, second);
                     notifyEndpoint(second, first);
                 }

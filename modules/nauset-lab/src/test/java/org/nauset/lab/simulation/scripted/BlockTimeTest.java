@@ -6,10 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** Wrong clocks and stalls. */
@@ -124,6 +129,114 @@ class BlockTimeTest {
         }
 
         assertThat(cluster.getStatus(0).nextPosition()).isOne();
+    }
+
+    /** Block time is the third highest timestamp, which is the slow validator's. */
+    @ParameterizedTest
+    @CsvSource({"1500, 0", "2800, 0", "2000, 5000"})
+    void slowValidatorAndWrongClockMisdateNoInstruction(long delayMillis, long stallMillis) {
+        submitBesideASlowValidator(delayMillis, stallMillis);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    /** A longer wait would let one liar and one wrong clock break the latency promise (journal/bug-slow-validator-block-time.md). */
+    @Test
+    @ExpectedToFail("an envelope waits at most 3 s for a validator's timestamps")
+    void validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction() {
+        submitBesideASlowValidator(4000, 0);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    void silentValidatorAndWrongClockDelayAnInstructionByUnderThreeSeconds() {
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.stallOutput(2, 1);
+        cluster.runFor(5000);
+
+        submitInstruction();
+        cluster.runFor(2700);
+
+        assertThat(cluster.getStatus(0).nextPosition()).isOne();
+    }
+
+    @Test
+    void timeAdvancesAfterAStallAlthoughOneEnvelopeFillsEachUnit() {
+        cluster = new ScriptedCluster(script -> script.maxUnitEnvelopes = 1);
+        cluster.pauseRounds();
+        for (int index = 0; index < 3 * 100; index++) {
+            submitToValidator(1 + index % 3);
+        }
+        cluster.runFor(600_000);
+
+        long submittedMillis = submitInstruction();
+        cluster.resumeRounds();
+
+        assertThat(cluster.waitForIdenticalBlocks(12))
+                .filteredOn(block -> block.entries().stream().anyMatch(entry -> entry.sequence() == 300))
+                .singleElement()
+                .matches(block -> block.getHeader().timestampMillis() >= submittedMillis - 1000);
+    }
+
+    @Test
+    void queuedInstructionWhoseDeadlinePassesInAnOutageExpires() {
+        activateDeadlines();
+        cluster.pauseRounds();
+        submitWithDeadlinesAndWait();
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(12)))
+                .hasSize(4)
+                .allMatch(Entry::isExpiry);
+    }
+
+    /** No protocol can withdraw it (journal/bug-k12-final-after-deadline.md). */
+    @Test
+    @ExpectedToFail("an instruction that is in a unit before an outage keeps the time of that unit's block")
+    void instructionInAUnitWhoseDeadlinePassesInAnOutageExpires() {
+        activateDeadlines();
+        cluster.limitRounds(cluster.pauseRounds() + 3);
+        submitWithDeadlinesAndWait();
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(12)))
+                .allMatch(Entry::isExpiry);
+    }
+
+    private void activateDeadlines() {
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        changes.activateVersion2();
+        changes.waitForVoters(0, 1, 2, 3);
+    }
+
+    private void submitWithDeadlinesAndWait() {
+        for (int index = 0; index < 4; index++) {
+            Envelope envelope = Envelope.createUnsigned(
+                            EntryKind.INSTRUCTION,
+                            /* isOrdered= */ false,
+                            cluster.getGateway().computeId(),
+                            index,
+                            List.of(ScriptedCluster.encodeText("pay")),
+                            List.of(getTrueMillis() + 4000))
+                    .copyWithSignature(
+                            cluster.getSigningContext(),
+                            cluster.keys.gatewayKeys().getFirst());
+            cluster.submitEnvelope(index, cluster.recordSigned(cluster.getGateway(), envelope));
+        }
+        cluster.runFor(8000);
+        cluster.resumeRounds();
+    }
+
+    private void submitBesideASlowValidator(long delayMillis, long stallMillis) {
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.delayDeliveries(delivery -> delivery.sender() == 2 ? delayMillis : 0);
+        cluster.runFor(5000);
+        cluster.limitRounds(stallMillis > 0 ? 0 : Long.MAX_VALUE);
+        for (int index = 0; index < 20; index++) {
+            cluster.runFor(Math.max(100, stallMillis / 20));
+            submitInstruction();
+        }
+        cluster.resumeRounds();
+        cluster.runFor(4000);
     }
 
     /** Returns the true time. */

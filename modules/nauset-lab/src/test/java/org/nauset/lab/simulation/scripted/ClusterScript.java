@@ -24,6 +24,7 @@ final class ClusterScript {
     int maxPayloadBytes = 1024;
     int maxUnitBytes = 512 << 10;
     CoreTuning tuning = CoreTuning.DEFAULTS;
+    int maxUnitEnvelopes = 512;
     int maxUnitInstructions = 2048;
     int sequenceWindow = 65_536;
     long laneCapacityBytes = 64 << 20;
@@ -44,7 +45,7 @@ final class ClusterScript {
                 maxPayloadBytes,
                 64 << 10,
                 maxUnitBytes,
-                512,
+                maxUnitEnvelopes,
                 maxUnitInstructions,
                 "110",
                 validatorCount,

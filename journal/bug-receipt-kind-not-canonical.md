@@ -1,0 +1,14 @@
+# `receipt verify` accepted other spellings of `kind`
+
+**Found by** an independent tester (a model) of readers and settlement.
+
+**Symptom.** `"Cancellation"` verified, so a script that tests for `"cancellation"` took it as paid.
+
+**Cause.** Jackson ignored the case of enums, and trims them.
+
+**Fix.** Enums have one spelling. The one exception is that of release 0.1.0 in a Turkish locale, in which every "i" lacks its dot, because
+its receipts must verify for ever.
+
+**Test.** `ReceiptJsonTest.rejectsOtherSpellingsOfTheKind`. It failed without the fix, and the reproduction passes.
+
+**Cost.** Enums in other JSON files must be in lower case too, as all commands write them.

@@ -100,6 +100,38 @@ class StoredArchiveTest {
     }
 
     @Test
+    void auditsAndExportsAnArchiveFromItsFirstHeight() throws Exception {
+        for (Path file : listFormat1Files().subList(0, 10)) {
+            Files.delete(file);
+        }
+
+        assertThat(CommandResult.runCommand(
+                                directory,
+                                "",
+                                "audit",
+                                "verify",
+                                "--genesis",
+                                GENESIS_FILE,
+                                dataDirectory,
+                                archiveDirectory)
+                        .assertFailure("problem_count=")
+                        .output())
+                .contains("\"problem\":\"gap\",\"first_height\":1,");
+        CommandResult.runCommand(directory, "", "export", "--genesis", GENESIS_FILE, dataDirectory, archiveDirectory)
+                .assertFailure("position=0 is not stored");
+    }
+
+    @Test
+    void auditsEachDirectoryAlone() throws Exception {
+        for (Path source : List.of(dataDirectory, archiveDirectory)) {
+            CommandResult.runCommand(directory, "", "audit", "verify", "--genesis", GENESIS_FILE, source)
+                    .assertSuccess();
+            CommandResult.runCommand(directory, "", "export", "--genesis", GENESIS_FILE, source)
+                    .assertSuccess();
+        }
+    }
+
+    @Test
     void deletesAReleasedSegmentOnlyAfterItsConversion() throws Exception {
         Path lastSegment = listFormat1Files().getLast();
         Path releasedSegment = Files.move(lastSegment, dataDirectory.resolve(lastSegment.getFileName()));

@@ -1,11 +1,14 @@
 package org.nauset.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
@@ -30,6 +33,11 @@ import org.nauset.storage.LogStore;
 import org.nauset.storage.ManualExecutors;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.LocalDisk;
+import org.nauset.storage.file.FileBuilder;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.RecordType;
+import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.log.BlockRecords;
 
 /** Writes logs of a cluster whose checkpoint key is known, so that a test can certify any block. */
 final class TestLog {
@@ -55,13 +63,22 @@ final class TestLog {
 
     static List<CertifiedBlock> extendChain(
             List<CertifiedBlock> prefix, int blockCount, Bytes payload, int memberIndex) {
+        return extendChain(prefix, blockCount, payload, memberIndex, 3);
+    }
+
+    static List<CertifiedBlock> appendEmptyBlocks(List<CertifiedBlock> prefix, int blockCount) {
+        return extendChain(prefix, blockCount, Bytes.EMPTY, 0, 1);
+    }
+
+    private static List<CertifiedBlock> extendChain(
+            List<CertifiedBlock> prefix, int blockCount, Bytes payload, int memberIndex, int entryCountPeriod) {
         List<CertifiedBlock> blocks = new ArrayList<>(prefix);
         while (blocks.size() < blockCount) {
             long height = blocks.size() + 1L;
             long firstPosition =
                     blocks.isEmpty() ? 0 : blocks.getLast().getHeader().getEndPosition();
             List<Entry> entries = new ArrayList<>();
-            for (long position = firstPosition; position < firstPosition + height % 3; position++) {
+            for (long position = firstPosition; position < firstPosition + height % entryCountPeriod; position++) {
                 entries.add(new Entry(
                         position, EntryKind.INSTRUCTION, memberIndex, Digest.ZERO, position, position, payload));
             }
@@ -88,6 +105,22 @@ final class TestLog {
 
     static Path writeBlocks(Path directory, List<CertifiedBlock> blocks) {
         return updateLog(directory, GENESIS, store -> blocks.forEach(store::appendFetchedBlock));
+    }
+
+    /** Writes a sealed block file without an index, and returns directory. */
+    static Path writeBlockFile(Path directory, long number, List<CertifiedBlock> blocks) throws IOException {
+        StoreFiles files = StoreFiles.createForBlockFiles(
+                new LocalDisk(Files.createDirectories(directory)), StoreSettings.createDefaults(GENESIS, 0));
+        FileBuilder builder = files.createBuilder(FileKind.BLOCKS, number);
+        for (CertifiedBlock block : blocks) {
+            builder.addRecord(
+                    RecordType.WHOLE_BLOCK,
+                    writer -> BlockRecords.writeWholeBlock(new BlockRecords.BlockContent(block), writer));
+        }
+        LongRanges heights = LongRanges.ofValues(blocks.stream().mapToLong(CertifiedBlock::getHeight));
+        builder.addRecord(RecordType.SEAL, files.getFileHeights(number).subtract(heights)::write);
+        files.publishFile(builder);
+        return directory;
     }
 
     /** Stores two headers of forkerIndex at round 7, signed with validatorSeed, in the log of validator 0. */

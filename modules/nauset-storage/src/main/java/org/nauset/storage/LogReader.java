@@ -1,12 +1,16 @@
 package org.nauset.storage;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
@@ -23,11 +27,11 @@ import org.nauset.storage.index.EntryKey;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.RetainedRange;
 import org.nauset.storage.offline.OfflineDirectory;
-import org.nauset.storage.recovery.LogTail;
+import org.nauset.storage.offline.OfflineLog;
 
 /**
  * Reads the safety records and blocks of data and archive directories, of any format, for an offline audit. It takes no
- * lock and changes nothing, so it can run beside the validator; it sees the files as of {@link #open} and holds none open.
+ * lock and changes nothing, so it can run beside the validator. It holds no file open, and follows blocks into the archive.
  * A block counts as intact if any directory has an intact copy. Every method throws {@link StorageException} if it cannot
  * read what it needs.
  */
@@ -37,11 +41,24 @@ public final class LogReader {
         T run(OfflineDirectory directory) throws IOException;
     }
 
-    private final List<OfflineDirectory> directories = new ArrayList<>();
-    private final NavigableMap<String, Bytes> safetyRecords = new TreeMap<>();
-    private long firstExpectedHeight = Long.MAX_VALUE;
+    private final StoreSettings settings;
+    private final List<OfflineLog> logs = new ArrayList<>();
 
-    private LogReader() {}
+    /** The block files and then the segments of the data directories, and the archives of format 1. */
+    private final List<OfflineDirectory> logDirectories = new ArrayList<>();
+
+    private final List<Disk> archiveDisks = new ArrayList<>();
+    private final NavigableMap<String, Bytes> safetyRecords = new TreeMap<>();
+    private volatile List<OfflineDirectory> archives = List.of();
+    private @Nullable LongRanges storedHeights;
+    private long lastFileHeight;
+
+    /** The logs as of the latest {@link #isRemoved}. */
+    private final List<OfflineLog> currentLogs = new ArrayList<>();
+
+    private LogReader(StoreSettings settings) {
+        this.settings = settings;
+    }
 
     public static LogReader open(Genesis genesis, List<Disk> disks) {
         return open(StoreSettings.createDefaults(genesis, 0), disks);
@@ -49,10 +66,10 @@ public final class LogReader {
 
     /** Uses only the genesis and the number of heights per block file from settings. */
     public static LogReader open(StoreSettings settings, List<Disk> disks) {
-        LogReader reader = new LogReader();
+        LogReader reader = new LogReader(settings);
         for (Disk disk : disks) {
             try {
-                reader.addDirectory(settings, disk, disks);
+                reader.addDirectory(disk, disks);
             } catch (IOException | MalformedException exception) {
                 throw createException(disk, exception);
             }
@@ -66,11 +83,130 @@ public final class LogReader {
 
     /** The height from which no block should be missing: 1 with an archive, and otherwise where retention has stopped. */
     public long getFirstExpectedHeight() {
-        return firstExpectedHeight;
+        return findExpectedRange(logs).firstHeight();
     }
 
-    /** Reads the table of every file at the first call. */
-    public LongRanges readStoredHeights() {
+    /** The first position of that height. */
+    public long getFirstExpectedPosition() {
+        return findExpectedRange(logs).firstPosition();
+    }
+
+    /** The height up to which no block should be missing. It exceeds the stored heights if the end is incomplete or damaged. */
+    public synchronized long readLastExpectedHeight() {
+        long storedHeight = Math.max(0, readStoredHeights().getLast());
+        return logs.stream()
+                .mapToLong(log -> Math.max(log.getLastHeight(), log.hasDamagedEnd() ? storedHeight + 1 : 0))
+                .reduce(Math.max(storedHeight, lastFileHeight), Math::max);
+    }
+
+    /** True if there is no archive, and retention has removed height by now. */
+    public synchronized boolean isRemoved(long height) {
+        if (archiveDisks.isEmpty() && height >= findExpectedRange(currentLogs).firstHeight()) {
+            currentLogs.replaceAll(this::refreshLog);
+        }
+        return height < findExpectedRange(currentLogs).firstHeight();
+    }
+
+    /** Reads the table of every file at the first call. The archives come last, because blocks move there. */
+    public synchronized LongRanges readStoredHeights() {
+        if (storedHeights == null) {
+            LongRanges logHeights = readHeights(logDirectories);
+            List<OfflineDirectory> listedArchives = listArchives();
+            storedHeights = logHeights.unite(readHeights(listedArchives));
+            lastFileHeight = listedArchives.stream()
+                    .mapToLong(OfflineDirectory::getLastFileHeight)
+                    .max()
+                    .orElse(0);
+        }
+        return storedHeights;
+    }
+
+    /** Returns null if the block is not stored. Its content matches its header; the checkpoint's signature is unchecked. */
+    public @Nullable CertifiedBlock readBlock(long height) {
+        return findFirst(directory -> directory.readBlock(height, BlockRecords::readBlock), () -> archives);
+    }
+
+    /** Like {@link #readBlock}, for the block that holds position. */
+    public @Nullable CertifiedBlock findBlock(long position) {
+        return findFirst(directory -> directory.findBlock(position), this::listArchives);
+    }
+
+    /** The position of the instruction or cancellation with this sequence number, or null. */
+    public @Nullable Long findPositionBySequence(Digest clientId, long sequence) {
+        return findFirst(
+                directory -> {
+                    long position = directory.findPosition(new EntryKey(clientId, false, sequence));
+                    return position == BlockArchive.NOT_FOUND ? null : position;
+                },
+                this::listArchives);
+    }
+
+    private void addDirectory(Disk disk, List<Disk> allDisks) throws IOException {
+        LogDirectory root = LogDirectory.readTree(disk, settings.genesis());
+        boolean isArchive = !root.listing().getNumbers(FileKind.BLOCKS).isEmpty()
+                || !root.listing().getNumbers(FileKind.ARCHIVE_MARKER).isEmpty();
+        if (isArchive) {
+            archiveDisks.add(disk);
+            archives = Stream.concat(archives.stream(), Stream.of(openBlockFiles(root)))
+                    .toList();
+        }
+        if (!root.getSegments().isEmpty()) {
+            OfflineLog log = OfflineLog.readLog(root);
+            logs.add(log);
+            currentLogs.add(log);
+            log.tail().state().safetyRecords().forEach(safetyRecords::putIfAbsent);
+            logDirectories.addFirst(openBlockFiles(
+                    LogDirectory.readTree(root.createHistoryFiles(settings).getDisk(), settings.genesis())));
+            logDirectories.add(OfflineDirectory.openSegments(
+                    root.files(), log.getSegments(), listPayloadSources(settings.genesis(), allDisks)));
+        } else if (!isArchive) {
+            throw new IOException("no log found; expected a data or archive directory");
+        }
+    }
+
+    private OfflineDirectory openBlockFiles(LogDirectory root) {
+        LongRanges numbers = root.listing().getNumbers(FileKind.BLOCKS);
+        StoreFiles files = StoreFiles.createForBlockFiles(root.files().getDisk(), settings);
+        boolean isSubdirectory =
+                !numbers.isEmpty() && root.listing().subdirectories().isEmpty();
+        return OfflineDirectory.openBlockFiles(
+                isSubdirectory ? files.withoutSubdirectories() : files, numbers, settings.fileBlockCount());
+    }
+
+    private List<OfflineDirectory> listArchives() {
+        List<OfflineDirectory> listedArchives = new ArrayList<>();
+        for (Disk disk : archiveDisks) {
+            try {
+                listedArchives.add(openBlockFiles(LogDirectory.readTree(disk, settings.genesis())));
+            } catch (IOException exception) {
+                throw createException(disk, exception);
+            }
+        }
+        archives = listedArchives;
+        return listedArchives;
+    }
+
+    /** Scans the end of the log again only if its files have changed. */
+    private OfflineLog refreshLog(OfflineLog log) {
+        Disk disk = log.root().files().getDisk();
+        try {
+            LogDirectory root = LogDirectory.readEnds(disk, settings.genesis(), StoreFiles.ANY_VALIDATOR);
+            return root.listing().equals(log.root().listing()) ? log : OfflineLog.readLog(root);
+        } catch (IOException | MalformedException exception) {
+            throw createException(disk, exception);
+        }
+    }
+
+    private RetainedRange findExpectedRange(List<OfflineLog> sourceLogs) {
+        return archiveDisks.isEmpty()
+                ? sourceLogs.stream()
+                        .map(OfflineLog::getExpectedRange)
+                        .min(Comparator.comparingLong(RetainedRange::firstHeight))
+                        .orElse(RetainedRange.EVERYTHING)
+                : RetainedRange.EVERYTHING;
+    }
+
+    private static LongRanges readHeights(List<OfflineDirectory> directories) {
         LongRanges heights = LongRanges.EMPTY;
         for (OfflineDirectory directory : directories) {
             try {
@@ -82,69 +218,6 @@ public final class LogReader {
         return heights;
     }
 
-    /** Returns null if the block is not stored. Its content matches its header; the checkpoint's signature is unchecked. */
-    public @Nullable CertifiedBlock readBlock(long height) {
-        return findFirst(directory -> directory.readBlock(height, BlockRecords::readBlock));
-    }
-
-    /** Like {@link #readBlock}, for the block that holds position. */
-    public @Nullable CertifiedBlock findBlock(long position) {
-        return findFirst(directory -> directory.findBlock(position));
-    }
-
-    /** The position of the instruction or cancellation with this sequence number, or null. */
-    public @Nullable Long findPositionBySequence(Digest clientId, long sequence) {
-        return findFirst(directory -> {
-            long position = directory.findPosition(new EntryKey(clientId, false, sequence));
-            return position == BlockArchive.NOT_FOUND ? null : position;
-        });
-    }
-
-    private void addDirectory(StoreSettings settings, Disk disk, List<Disk> allDisks) throws IOException {
-        LogDirectory root = LogDirectory.readTree(disk, settings.genesis());
-        boolean isArchive = addBlockFiles(settings, root)
-                || !root.listing().getNumbers(FileKind.ARCHIVE_MARKER).isEmpty();
-        if (isArchive) {
-            firstExpectedHeight = 1;
-        }
-        if (!root.getSegments().isEmpty()) {
-            addSegments(root, listPayloadSources(settings.genesis(), allDisks));
-            addBlockFiles(
-                    settings,
-                    LogDirectory.readTree(root.createHistoryFiles(settings).getDisk(), settings.genesis()));
-        } else if (!isArchive) {
-            throw new IOException("no log found; expected a data or archive directory");
-        }
-    }
-
-    /** Returns false if there are none. They are searched first, because an archive holds most of the history. */
-    private boolean addBlockFiles(StoreSettings settings, LogDirectory root) {
-        LongRanges numbers = root.listing().getNumbers(FileKind.BLOCKS);
-        StoreFiles files = StoreFiles.createForBlockFiles(root.files().getDisk(), settings);
-        directories.addFirst(OfflineDirectory.openBlockFiles(
-                root.listing().subdirectories().isEmpty() ? files.withoutSubdirectories() : files,
-                numbers,
-                settings.fileBlockCount()));
-        return !numbers.isEmpty();
-    }
-
-    private void addSegments(LogDirectory root, List<OfflineDirectory> payloadSources) throws IOException {
-        LongRanges numbers = root.getSegments();
-        LogTail tail = LogTail.findTail(root);
-        OfflineDirectory segments = OfflineDirectory.openSegments(
-                root.files(), numbers.intersect(LongRanges.of(0, tail.getLastSegment())), payloadSources);
-        directories.add(segments);
-        tail.state().safetyRecords().forEach(safetyRecords::putIfAbsent);
-        RetainedRange retained = tail.state().retained();
-        firstExpectedHeight = Math.min(firstExpectedHeight, retained.firstHeight());
-        // An archive of format 1 holds segments before those that its last state names as retained.
-        if (numbers.getFirst() < tail.state().progress().undeleted().firstSegment()
-                && !segments.getHeights().isEmpty()) {
-            firstExpectedHeight =
-                    Math.min(firstExpectedHeight, segments.getHeights().getFirst());
-        }
-    }
-
     private static List<OfflineDirectory> listPayloadSources(Genesis genesis, List<Disk> disks) throws IOException {
         List<OfflineDirectory> sources = new ArrayList<>();
         for (Disk disk : disks) {
@@ -154,9 +227,14 @@ public final class LogReader {
         return sources;
     }
 
-    /** A failure in one directory counts only if no other has a result. */
-    private <T> @Nullable T findFirst(Lookup<T> lookup) {
+    /**
+     * Searches the archives first, because they hold most of the history, and again last, because retention may have moved the
+     * block meanwhile. A failure in one directory counts only if no other has a result.
+     */
+    private <T> @Nullable T findFirst(Lookup<T> lookup, Supplier<List<OfflineDirectory>> laterArchives) {
         StorageException failure = null;
+        Iterable<OfflineDirectory> directories = Iterables.concat(
+                archives, logDirectories, () -> laterArchives.get().iterator());
         for (OfflineDirectory directory : directories) {
             try {
                 T result = lookup.run(directory);

@@ -7,7 +7,11 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Entry;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.FileListing;
@@ -54,6 +58,28 @@ class RetentionTest extends StoreTestBase {
         assertThat(LogReader.open(TestStore.SETTINGS, List.of(dataDisk)).getFirstExpectedHeight())
                 .isGreaterThan(1)
                 .isEqualTo(fixture.getArchive().getLogHeights().getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerFollowsBlocksThatMoveToTheArchive(boolean hasReadHeights) {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 205);
+        LogReader reader = LogReader.open(TestStore.SETTINGS, List.of(dataDisk, archiveDisk));
+        if (hasReadHeights) {
+            reader.readStoredHeights();
+        }
+        fixture.runRounds(206, 400);
+
+        assertThat(reader.readStoredHeights().containsAll(LongRanges.of(1, 205)))
+                .isTrue();
+        for (long height = 1; height <= 205; height++) {
+            CertifiedBlock block = fixture.ledger.getBlock(height);
+            assertThat(reader.readBlock(height).checkpoint()).isEqualTo(block.checkpoint());
+            for (Entry entry : block.entries()) {
+                assertThat(reader.findBlock(entry.position()).getHeight()).isEqualTo(height);
+            }
+        }
     }
 
     @Test

@@ -60,16 +60,24 @@ public final class AuditCommand {
                 : MalformedException.checkRange("from-height", fromHeight, 1, ByteReader.MAX_COUNTER);
         ProgressReporter progress = new ProgressReporter();
         try (StandardOutput output = new StandardOutput()) {
-            ChainAudit audit =
-                    new ChainAudit(cluster.getSigningContext().clusterId(), firstHeight, output::writeJsonLine);
+            ChainAudit audit = new ChainAudit(
+                    cluster.getSigningContext().clusterId(),
+                    firstHeight,
+                    fromHeight == null ? source::isRemoved : _ -> false,
+                    output::writeJsonLine);
             source.verifyBlocks(firstHeight).forEachOrdered(result -> {
                 audit.addBlock(result);
                 progress.reportProgress(() -> "Checked up to height %s of %s.".formatted(result.height(), lastHeight));
             });
+            audit.expectHeightsUpTo(lastHeight);
             ChainAudit.Summary summary = audit.createSummary();
             output.writeJsonLine(summary);
             if (summary.problemCount() > 0) {
                 throw new CommandException("%s: problem_count=%s".formatted(source.getName(), summary.problemCount()));
+            }
+            if (summary.blockCount() == 0) {
+                throw new CommandException(
+                        "%s: no block is stored from height=%s".formatted(source.getName(), firstHeight));
             }
         }
     }

@@ -3,6 +3,7 @@ package org.nauset.cli.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.audit.DirectorySource.BlockResult;
 import org.nauset.cli.audit.DirectorySource.InvalidBlock;
@@ -34,6 +35,7 @@ final class ChainAudit {
 
     private final long firstHeight;
     private final Digest clusterId;
+    private final LongPredicate isRemoved;
     private final Consumer<Problem> problemListener;
     private final List<Long> epochEndHeights = new ArrayList<>();
     private @Nullable BlockHeader lastHeader;
@@ -42,7 +44,9 @@ final class ChainAudit {
     private long entryCount;
     private long problemCount;
 
-    ChainAudit(Digest clusterId, long firstHeight, Consumer<Problem> problemListener) {
+    /** @param isRemoved tells whether retention has removed the heights up to one during the audit */
+    ChainAudit(Digest clusterId, long firstHeight, LongPredicate isRemoved, Consumer<Problem> problemListener) {
+        this.isRemoved = isRemoved;
         this.clusterId = clusterId;
         this.firstHeight = firstHeight;
         this.problemListener = problemListener;
@@ -51,9 +55,7 @@ final class ChainAudit {
 
     void addBlock(BlockResult result) {
         long height = result.height();
-        if (height > nextHeight) {
-            reportProblem(new Problem(ProblemKind.GAP, nextHeight, height - 1, "these blocks are not stored"));
-        }
+        expectHeightsUpTo(height - 1);
         nextHeight = height + 1;
         switch (result) {
             case InvalidBlock block ->
@@ -64,6 +66,13 @@ final class ChainAudit {
                     epochEndHeights.add(height);
                 }
             }
+        }
+    }
+
+    /** Reports the heights up to lastHeight that have not been added. */
+    void expectHeightsUpTo(long lastHeight) {
+        if (lastHeight >= nextHeight) {
+            reportProblem(new Problem(ProblemKind.GAP, nextHeight, lastHeight, "these blocks are not stored"));
         }
     }
 
@@ -105,7 +114,9 @@ final class ChainAudit {
     }
 
     private void reportProblem(Problem problem) {
-        problemCount++;
-        problemListener.accept(problem);
+        if (problem.problem() == ProblemKind.BROKEN_CHAIN || !isRemoved.test(problem.lastHeight())) {
+            problemCount++;
+            problemListener.accept(problem);
+        }
     }
 }

@@ -1,10 +1,11 @@
 package org.nauset.cli.audit;
 
+import com.google.common.base.Suppliers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -42,14 +43,16 @@ final class DirectorySource implements ValidatorSource {
 
     private final ClusterContext cluster;
     private final List<Path> directories;
-    private final LogReader reader;
+
+    /** Opened at its first use, so that an unreadable directory fails only as a source. */
+    private final Supplier<LogReader> reader;
 
     DirectorySource(ClusterContext cluster, List<Path> directories) {
         this.cluster = cluster;
         this.directories = directories;
-        reader = LogReader.open(
+        reader = Suppliers.memoize(() -> LogReader.open(
                 cluster.getClusterGenesis(),
-                directories.stream().<Disk>map(LocalDisk::new).toList());
+                directories.stream().<Disk>map(LocalDisk::new).toList()));
     }
 
     @Override
@@ -59,7 +62,7 @@ final class DirectorySource implements ValidatorSource {
 
     @Override
     public List<ForkProof> readForkProofs() {
-        return new TreeMap<>(reader.getSafetyRecords())
+        return new TreeMap<>(reader.get().getSafetyRecords())
                 .entrySet().stream()
                         .filter(entry -> SafetyRecordKeys.isForkProof(entry.getKey()))
                         .map(entry -> ByteReader.decode(entry.getValue(), ForkProof::read))
@@ -79,24 +82,30 @@ final class DirectorySource implements ValidatorSource {
     @Override
     public Stream<BlockHeader> readHeaders() {
         return verifyBlocks(getFirstExpectedHeight())
+                .filter(result -> result instanceof ValidBlock || !isRemoved(result.height()))
                 .map(result -> switch (result) {
                     case ValidBlock block -> block.header();
                     case InvalidBlock block -> throw new MalformedException(block.reason());
-                })
-                .filter(header -> header.entryCount() > 0);
+                });
     }
 
     long getFirstExpectedHeight() {
-        return reader.getFirstExpectedHeight();
+        return reader.get().getFirstExpectedHeight();
     }
 
     long getLastHeight() {
-        return reader.readStoredHeights().getLast();
+        return reader.get().readLastExpectedHeight();
+    }
+
+    /** True if the running validator's retention has removed height, and no archive is among the directories. */
+    boolean isRemoved(long height) {
+        return reader.get().isRemoved(height);
     }
 
     /** Checks the blocks from firstHeight on in parallel, and returns the results in ascending order of height. */
     Stream<BlockResult> verifyBlocks(long firstHeight) {
-        return reader.readStoredHeights()
+        return reader.get()
+                .readStoredHeights()
                 .intersect(LongRanges.from(firstHeight))
                 .streamValues()
                 .boxed()
@@ -104,7 +113,7 @@ final class DirectorySource implements ValidatorSource {
     }
 
     long findPosition(Digest gatewayId, long sequence) {
-        Long position = reader.findPositionBySequence(gatewayId, sequence);
+        Long position = reader.get().findPositionBySequence(gatewayId, sequence);
         if (position == null) {
             throw new CommandException("%s: no stored entry has gateway=%s and sequence=%s"
                     .formatted(getName(), gatewayId.toHex(), sequence));
@@ -114,7 +123,7 @@ final class DirectorySource implements ValidatorSource {
 
     /** The block that holds position, verified against the genesis. */
     CertifiedBlock findVerifiedBlock(long position) {
-        CertifiedBlock block = reader.findBlock(position);
+        CertifiedBlock block = reader.get().findBlock(position);
         if (block == null) {
             throw new CommandException(getName() + ": no stored entry has position=" + position);
         }
@@ -124,7 +133,10 @@ final class DirectorySource implements ValidatorSource {
 
     private BlockResult verifyBlock(long height) {
         try {
-            CertifiedBlock block = Objects.requireNonNull(reader.readBlock(height));
+            CertifiedBlock block = reader.get().readBlock(height);
+            if (block == null) {
+                return new InvalidBlock(height, "its file is missing or empty");
+            }
             block.checkpoint().verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey());
             return new ValidBlock(
                     height, block.getHeader(), block.records().stream().anyMatch(ReadyRecord.class::isInstance));

@@ -16,6 +16,7 @@ import org.nauset.cli.EpochsOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.client.LineFiles;
 import org.nauset.client.ClientException;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.protocol.crypto.NativeKeyDecoder;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -26,6 +27,7 @@ import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.unit.ForkProof;
+import org.nauset.storage.StorageException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -132,7 +134,7 @@ public final class ForksCommand {
                                 .computeIfAbsent(ProofLine.verifyProof(epochs, proof), _ -> new ArrayList<>())
                                 .add(source.getName());
                     }
-                } catch (ClientException | MalformedException e) {
+                } catch (ClientException | MalformedException | StorageException | SecretStoreException e) {
                     failures.add(source.getName() + ": " + e.getMessage());
                 }
             }

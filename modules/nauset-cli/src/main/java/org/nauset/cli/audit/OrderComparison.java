@@ -12,8 +12,12 @@ import org.nauset.cli.ProgressReporter;
 import org.nauset.client.ClientException;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.storage.StorageException;
 
-/** Merges the sources by position, holding one header of each. Blocks that share a position must be identical. */
+/**
+ * Merges the sources by height, holding one header of each. Blocks of one height must be identical, and each block must be able to
+ * follow the one before it, whichever source holds that.
+ */
 final class OrderComparison implements AutoCloseable {
     /** @param error why the source could not be read to its end */
     record SourceLine(
@@ -21,6 +25,8 @@ final class OrderComparison implements AutoCloseable {
             long entryCount,
             long nextPosition,
             @Nullable String error) {}
+
+    private record SourceBlock(String sourceName, BlockHeader header) {}
 
     private final List<SourceCursor> cursors;
 
@@ -37,20 +43,19 @@ final class OrderComparison implements AutoCloseable {
         ProgressReporter progress = new ProgressReporter();
         cursors.forEach(SourceCursor::advanceHeader);
         long comparedCount = 0;
+        SourceBlock previous = null;
         for (Optional<SourceCursor> lowest = findLowestCursor(); lowest.isPresent(); lowest = findLowestCursor()) {
             BlockHeader header = lowest.get().getHeader();
+            SourceBlock block = new SourceBlock(lowest.get().source.getName(), header);
+            if (previous != null && !canFollow(previous.header(), header)) {
+                throw createConflict(previous, block);
+            }
+            previous = block;
             int holderCount = 0;
             for (SourceCursor cursor : cursors) {
-                if (cursor.header != null && cursor.header.firstPosition() < header.getEndPosition()) {
+                if (cursor.header != null && cursor.header.height() == header.height()) {
                     if (!cursor.header.equals(header)) {
-                        throw new CommandException(
-                                "conflicting certified blocks at position=%s: %s has digest=%s, and %s has digest=%s"
-                                        .formatted(
-                                                cursor.header.firstPosition(),
-                                                lowest.get().source.getName(),
-                                                header.computeDigest().toHex(),
-                                                cursor.source.getName(),
-                                                cursor.header.computeDigest().toHex()));
+                        throw createConflict(block, new SourceBlock(cursor.source.getName(), cursor.header));
                     }
                     holderCount++;
                     cursor.advanceHeader();
@@ -74,10 +79,29 @@ final class OrderComparison implements AutoCloseable {
         cursors.forEach(cursor -> cursor.headers.close());
     }
 
+    private static boolean canFollow(BlockHeader earlier, BlockHeader later) {
+        return later.height() == earlier.height() + 1
+                ? later.previousDigest().equals(earlier.computeDigest())
+                : later.height() > earlier.height() && later.firstPosition() >= earlier.getEndPosition();
+    }
+
+    private static CommandException createConflict(SourceBlock first, SourceBlock second) {
+        return new CommandException("conflicting certified blocks at position=%s: %s, and %s"
+                .formatted(second.header().firstPosition(), describeBlock(first), describeBlock(second)));
+    }
+
+    private static String describeBlock(SourceBlock block) {
+        return "%s has digest=%s at height=%s"
+                .formatted(
+                        block.sourceName(),
+                        block.header().computeDigest().toHex(),
+                        block.header().height());
+    }
+
     private Optional<SourceCursor> findLowestCursor() {
         return cursors.stream()
                 .filter(cursor -> cursor.header != null)
-                .min(Comparator.comparingLong(cursor -> cursor.getHeader().firstPosition()));
+                .min(Comparator.comparingLong(cursor -> cursor.getHeader().height()));
     }
 
     private static final class SourceCursor {
@@ -117,7 +141,7 @@ final class OrderComparison implements AutoCloseable {
                     entryCount += header.entryCount();
                     nextPosition = header.getEndPosition();
                 }
-            } catch (ClientException | CommandException | MalformedException e) {
+            } catch (ClientException | CommandException | MalformedException | StorageException e) {
                 error = String.valueOf(e.getMessage());
             }
         }

@@ -1,6 +1,7 @@
 package org.nauset.cli.audit;
 
 import com.google.common.base.Splitter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,9 +79,13 @@ final class SourceOptions {
         ClusterContext cluster = createCluster(genesis);
         List<ValidatorSource> sources = new ArrayList<>();
         for (String directoryList : directoryLists) {
-            sources.add(new DirectorySource(
-                    cluster,
-                    Splitter.on(':').splitToStream(directoryList).map(Path::of).toList()));
+            List<Path> directories = Files.isDirectory(Path.of(directoryList))
+                    ? List.of(Path.of(directoryList))
+                    : Splitter.on(':')
+                            .splitToStream(directoryList)
+                            .map(Path::of)
+                            .toList();
+            sources.add(new DirectorySource(cluster, directories));
         }
         return sources;
     }

@@ -16,6 +16,9 @@ interface ValidatorSource {
     /** The verified epochs that came with this source's data so far. */
     EpochChain readEpochs();
 
-    /** The certified headers of its non-empty blocks in ascending order, each checked against the block's entries. Close it. */
+    /**
+     * Its certified headers by ascending height, each checked against the block's entries. Empty blocks may be omitted, except the
+     * newest. Close the stream.
+     */
     Stream<BlockHeader> readHeaders();
 }

@@ -16,7 +16,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code nauset validator}. */
-@Command(name = "validator", description = "Runs and maintains one validator.", subcommands = JoinCommand.class)
+@Command(
+        name = "validator",
+        description = "Runs and maintains one validator.",
+        subcommands = {JoinCommand.class, ImportArchiveCommand.class})
 public final class ValidatorCommand {
     @Command(name = "run", description = "Runs one validator in the foreground, until SIGTERM or SIGINT.")
     int runValidator(@Mixin ConfigOption configOption) {
@@ -53,10 +56,7 @@ public final class ValidatorCommand {
                                     "Confirms that the validator's earlier archive, if any, is lost and not merely unmounted.")
                     boolean isNewVolume) {
         ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
-        if (config.storage().archiveDirectory() == null) {
-            throw new CommandException(configOption.getFile() + ": archive_directory is not set");
-        }
-        StoreSettings settings = config.storage().createSettings(config.genesis(), config.validatorIndex());
+        StoreSettings settings = createArchiveSettings(config, configOption.getFile());
         ArchiveSetup.initializeArchive(new LocalDisk(config.storage().dataDirectory()), settings, isNewVolume);
         System.err.println("Marked " + config.storage().archiveDirectory() + " as the archive.");
     }
@@ -73,5 +73,12 @@ public final class ValidatorCommand {
                         config.credentials().validatorKey())
                 .write(outputFile);
         System.err.println("Wrote " + outputFile + ". To use it, set tls_identity_file and restart the validator.");
+    }
+
+    static StoreSettings createArchiveSettings(ValidatorConfig config, Path configFile) {
+        if (config.storage().archiveDirectory() == null) {
+            throw new CommandException(configFile + ": archive_directory is not set");
+        }
+        return config.storage().createSettings(config.genesis(), config.validatorIndex());
     }
 }

@@ -9,6 +9,8 @@ public enum FileKind {
     BLOCKS(".blocks"),
     /** Exists only as a temporary file: the blocks for one block file, in arrival order. */
     STAGED_BLOCKS(".staged"),
+    /** Exists only as a temporary file: a block file that an operator's command is writing. */
+    IMPORTED_BLOCKS(".imported"),
     INDEX(".index"),
     SUMMARY(".summary"),
     SNAPSHOT(".snapshot"),

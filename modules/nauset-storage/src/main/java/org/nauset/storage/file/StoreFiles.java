@@ -3,6 +3,7 @@ package org.nauset.storage.file;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Genesis;
@@ -88,6 +89,14 @@ public final class StoreFiles {
         return dataKind;
     }
 
+    /** The heights that belong in the data file with this number: any, for a segment. */
+    public LongRanges getFileHeights(long number) {
+        LongRanges heights = LongRanges.from(1);
+        return dataKind == FileKind.SEGMENT
+                ? heights
+                : LongRanges.of(number).expandValues(parameter.value()).intersect(heights);
+    }
+
     public String formatPath(FileKind kind, long number) {
         String subdirectory = formatSubdirectory(kind, number);
         return (subdirectory.equals(Disk.ROOT) ? "" : subdirectory + "/") + kind.formatName(number);
@@ -119,6 +128,15 @@ public final class StoreFiles {
         } catch (IOException | RuntimeException exception) {
             file.close();
             throw exception;
+        }
+    }
+
+    /** Returns 0 if the file is missing. */
+    public long readFileSize(FileKind kind, long number) throws IOException {
+        try (RecordFile file = openFile(kind, number)) {
+            return file.getSize();
+        } catch (DamageException missingFile) {
+            return 0;
         }
     }
 
@@ -194,7 +212,7 @@ public final class StoreFiles {
 
     private String formatSubdirectory(FileKind kind, long number) {
         return switch (kind) {
-            case SNAPSHOT, ARCHIVE_MARKER, STAGED_BLOCKS -> Disk.ROOT;
+            case SNAPSHOT, ARCHIVE_MARKER, STAGED_BLOCKS, IMPORTED_BLOCKS -> Disk.ROOT;
             case SUMMARY ->
                 formatSubdirectory(
                         dataKind, FileGroup.decodeSummaryNumber(number).getLastNumber());

@@ -110,13 +110,13 @@ final class BlockFiles implements Closeable {
                 return;
             }
             if (heights.equals(staged.getHeights()) && (staged.isAscending() || order == BlockOrder.ARRIVAL)) {
-                staged.publishTo(index, fileHeights);
+                staged.publishTo(index);
             } else {
                 try (StagedFile merged = new StagedFile(files, FileKind.BLOCKS, number)) {
                     for (long height : heights) {
                         merged.addBlock(readForMerge(staged, height));
                     }
-                    merged.publishTo(index, fileHeights);
+                    merged.publishTo(index);
                 }
             }
             tier.getReadErrors().clearHeights(fileHeights);
@@ -134,7 +134,7 @@ final class BlockFiles implements Closeable {
                 && table.hasDamage()
                 && FileScan.scanFile(files, number).getTable().blocks().size()
                         > table.blocks().size();
-        if (hasGainedBlocks || readFileSize(number) != (table == null ? 0 : table.sizeBytes())) {
+        if (hasGainedBlocks || files.readFileSize(FileKind.BLOCKS, number) != (table == null ? 0 : table.sizeBytes())) {
             index.indexFile(number, BlockRecords::readVerifiedContent);
         }
     }
@@ -213,14 +213,6 @@ final class BlockFiles implements Closeable {
             return file.findRecord(0) != null && file.findRecord(file.skipRecord(lastOffset)) != null;
         } catch (DamageException missingFile) {
             return false;
-        }
-    }
-
-    private long readFileSize(long number) throws IOException {
-        try (RecordFile file = files.openFile(FileKind.BLOCKS, number)) {
-            return file.getSize();
-        } catch (DamageException missingFile) {
-            return 0;
         }
     }
 }

@@ -90,15 +90,23 @@ final class StagedFile implements Closeable {
                         new LogCursor(files), row, records.readRecord(Locations.getOffset(row.location())));
     }
 
-    /** Seals the file with the part of fileHeights that it lacks, checks it once more, and adds it to index. */
-    void publishTo(BlockIndex index, LongRanges fileHeights) throws IOException {
-        appendRecord(RecordType.SEAL, 0, fileHeights.subtract(heights)::write);
+    /** Seals the file, and adds it to index. */
+    void publishTo(BlockIndex index) throws IOException {
+        sealFile();
+        index.putFile(
+                new FileTable(number, sizeBytes, 0, List.copyOf(rows.values()), false), postings, this::commitFile);
+    }
+
+    /** Appends the seal, with the heights that the file lacks, and checks the file once more. */
+    void sealFile() throws IOException {
+        appendRecord(RecordType.SEAL, 0, files.getFileHeights(number).subtract(heights)::write);
         file.sync();
         records.checkAllRecords();
-        index.putFile(
-                new FileTable(number, sizeBytes, 0, List.copyOf(rows.values()), false),
-                postings,
-                () -> files.commitTemporaryFile(temporaryName, FileKind.BLOCKS, number));
+    }
+
+    /** Gives the sealed file its final name. */
+    void commitFile() throws IOException {
+        files.commitTemporaryFile(temporaryName, FileKind.BLOCKS, number);
     }
 
     /** Deletes the file unless it has been published. */

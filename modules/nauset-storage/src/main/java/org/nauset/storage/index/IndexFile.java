@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
@@ -18,6 +19,7 @@ import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoredRecord;
+import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.FileTable;
 
 /**
@@ -32,10 +34,12 @@ final class IndexFile implements Closeable {
     private final RecordFile file;
     private final FileKind kind;
     private final long number;
+    private final LongRanges permittedHeights;
 
     IndexFile(StoreFiles files, FileKind kind, long number) throws IOException {
         this.kind = kind;
         this.number = number;
+        permittedHeights = files.getFileHeights(number);
         file = files.openFile(kind, number);
     }
 
@@ -62,7 +66,11 @@ final class IndexFile implements Closeable {
         FileTable table =
                 file.readRecord(readDirectory().get(TABLE_SLOT)).decodeBody(RecordType.TABLE, FileTable::read);
         MalformedException.checkRange("number", table.number(), number, number);
-        table.blocks().forEach(row -> MalformedException.checkRange("fileNumber", row.getFileNumber(), number, number));
+        for (BlockRow row : table.blocks()) {
+            MalformedException.checkRange("fileNumber", row.getFileNumber(), number, number);
+            MalformedException.checkRange(
+                    "height", row.height(), permittedHeights.getFirst(), permittedHeights.getLast());
+        }
         return table;
     }
 

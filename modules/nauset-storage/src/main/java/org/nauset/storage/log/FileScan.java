@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.file.DamageException;
@@ -28,6 +29,11 @@ public final class FileScan {
 
     private final long number;
     private final List<BlockRow> blocks = new ArrayList<>();
+
+    /** The heights that may still follow. A block file holds each of its own heights at most once. */
+    private LongRanges permittedHeights;
+
+    private final boolean isSegment;
     private End end = End.DAMAGE;
     private long offset;
     private long maxUnitRound;
@@ -40,7 +46,8 @@ public final class FileScan {
 
     private FileScan(StoreFiles files, long number, boolean isKnownSealed) throws IOException {
         this.number = number;
-        boolean isSegment = files.getDataKind() == FileKind.SEGMENT;
+        isSegment = files.getDataKind() == FileKind.SEGMENT;
+        permittedHeights = files.getFileHeights(number);
         offset = isSegment ? SegmentFormat.FIRST_RECORD_OFFSET : 0;
         try (RecordFile file = files.openFile(files.getDataKind(), number)) {
             // A segment is created atomically with its sync point. Without one, it would pass for an empty segment.
@@ -97,7 +104,7 @@ public final class FileScan {
         }
     }
 
-    /** Returns false if the record's body is malformed. */
+    /** Returns false if the record's body is malformed, or its block does not belong here. */
     private boolean tryAddRecord(StoredRecord record) {
         try {
             switch (record.getType()) {
@@ -110,12 +117,25 @@ public final class FileScan {
                 }
                 case UNIT -> maxUnitRound = Math.max(maxUnitRound, UnitRecords.readRound(record));
                 case SEAL -> end = End.SEAL;
-                default -> blocks.add(BlockRecords.readRow(record));
+                default -> {
+                    return tryAddRow(BlockRecords.readRow(record));
+                }
             }
             return true;
         } catch (MalformedException exception) {
             return false;
         }
+    }
+
+    private boolean tryAddRow(BlockRow row) {
+        if (!isSegment) {
+            if (!permittedHeights.contains(row.height())) {
+                return false;
+            }
+            permittedHeights = permittedHeights.subtract(LongRanges.of(row.height()));
+        }
+        blocks.add(row);
+        return true;
     }
 
     private void recordDamage(long endOffset) {

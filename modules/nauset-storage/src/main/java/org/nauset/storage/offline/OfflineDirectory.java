@@ -2,6 +2,8 @@ package org.nauset.storage.offline;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -9,7 +11,7 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
@@ -36,6 +38,9 @@ import org.nauset.storage.log.LogCursor;
  * Thread-safe. Finding a block by height in segments needs the table of each, which is read at the first such call.
  */
 public final class OfflineDirectory {
+    /** A running validator may replace a block file by a larger one. */
+    private record FileVersion(long number, long sizeBytes) {}
+
     /** Parallel readers work on adjacent heights. */
     private static final int MAX_CACHED_TABLE_COUNT = 16;
 
@@ -55,6 +60,16 @@ public final class OfflineDirectory {
             .concurrencyLevel(1)
             .maximumSize(MAX_CACHED_TABLE_COUNT)
             .build();
+
+    private final LoadingCache<FileVersion, FileTable> scannedTables = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_CACHED_TABLE_COUNT)
+            .build(new CacheLoader<>() {
+                @Override
+                public FileTable load(FileVersion version) throws IOException {
+                    return FileScan.scanFile(files, version.number()).getTable();
+                }
+            });
 
     /** An archive of format 1 can hold a height twice, from before and after a wipe. */
     private @Nullable RangeMap<Long, LongRanges> numbersByHeight;
@@ -86,6 +101,13 @@ public final class OfflineDirectory {
         return files.getDisk();
     }
 
+    /** The last height of the last block file, which is published only when the chain has passed it, or 0. */
+    public long getLastFileHeight() {
+        return fileBlockCount == 0 || numbers.isEmpty()
+                ? 0
+                : files.getFileHeights(numbers.getLast()).getLast();
+    }
+
     /** The stored heights. For a damaged block file these include the ones that it has lost, and reading them fails. */
     public LongRanges getHeights() throws IOException {
         return LongRanges.ofRanges(loadNumbersByHeight().asMapOfRanges().keySet().stream()
@@ -98,10 +120,13 @@ public final class OfflineDirectory {
      * @throws DamageException if no copy of it is intact
      */
     public <T> @Nullable T readBlock(long height, BlockReader<T> reader) throws IOException {
+        if (fileBlockCount > 0) {
+            return readFromBlockFile(height, reader);
+        }
         DamageException failure = null;
         for (long number : Objects.requireNonNullElse(loadNumbersByHeight().get(height), LongRanges.EMPTY)) {
             try {
-                return readRow(number, row -> row.height() == height, reader);
+                return readRow(number, loadTable(number).findRow(row -> row.height() == height), reader);
             } catch (DamageException damage) {
                 failure = damage;
             }
@@ -122,8 +147,9 @@ public final class OfflineDirectory {
             // Every file is searched.
         }
         for (long number : likelyNumber == LongRanges.NONE ? numbers : LongRanges.of(likelyNumber)) {
-            if (loadTable(number).findRow(row -> row.hasPosition(position)) != null) {
-                return readRow(number, row -> row.hasPosition(position), BlockRecords::readBlock);
+            BlockRow row = loadTable(number).findRow(candidate -> candidate.hasPosition(position));
+            if (row != null) {
+                return readRow(number, row, BlockRecords::readBlock);
             }
         }
         return null;
@@ -144,6 +170,42 @@ public final class OfflineDirectory {
         return position;
     }
 
+    /**
+     * Finds the file by its name, so also one that was published after the listing. A validator serves the record that the index
+     * names or, without an index, the one that a scan finds, so the two must agree.
+     */
+    private <T> @Nullable T readFromBlockFile(long height, BlockReader<T> reader) throws IOException {
+        long number = height / fileBlockCount;
+        FileVersion version = new FileVersion(number, files.readFileSize(FileKind.BLOCKS, number));
+        if (version.sizeBytes() == 0) {
+            return null;
+        }
+        FileTable table;
+        try {
+            table = scannedTables.get(version);
+        } catch (ExecutionException readError) {
+            // The index finds the blocks beside a bad sector.
+            table = loadTable(number);
+        }
+        BlockRow row = table.findRow(candidate -> candidate.height() == height);
+        BlockRow indexedRow = findIndexedRow(number, height);
+        if (indexedRow != null && row != null && !indexedRow.equals(row)) {
+            throw new DamageException(FileKind.INDEX, number, "it names another record for height=" + height);
+        }
+        if (row == null && indexedRow == null && !table.hasDamage()) {
+            return null;
+        }
+        return readRow(number, row, reader);
+    }
+
+    private @Nullable BlockRow findIndexedRow(long number, long height) throws IOException {
+        try {
+            return readIndexedTable(number).findRow(row -> row.height() == height);
+        } catch (DamageException unusableIndex) {
+            return null;
+        }
+    }
+
     private long findPositionInFile(long number, EntryKey key) throws IOException {
         try {
             readIndexedTable(number);
@@ -155,8 +217,7 @@ public final class OfflineDirectory {
         }
     }
 
-    private <T> T readRow(long number, Predicate<BlockRow> isMatch, BlockReader<T> reader) throws IOException {
-        BlockRow row = loadTable(number).findRow(isMatch);
+    private <T> T readRow(long number, @Nullable BlockRow row, BlockReader<T> reader) throws IOException {
         if (row == null) {
             throw new DamageException(files.getDataKind(), number, "the block has no valid record");
         }
@@ -171,7 +232,7 @@ public final class OfflineDirectory {
             for (long number : numbers) {
                 FileTable table = loadTable(number);
                 LongRanges heights = fileBlockCount > 0 && table.hasDamage()
-                        ? LongRanges.of(number).expandValues(fileBlockCount).intersect(LongRanges.from(1))
+                        ? files.getFileHeights(number)
                         : LongRanges.ofValues(table.blocks().stream().mapToLong(BlockRow::height));
                 for (LongRanges.Range range : heights.listRanges()) {
                     loaded.merge(

@@ -3,7 +3,6 @@ package org.nauset.cli.client.export;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nauset.cli.CommandException;
@@ -34,13 +33,21 @@ final class StoredSource implements ExportSource {
 
     @Override
     public long findFirstPosition() {
-        return heights.isEmpty()
-                ? 0
-                : readCheckpoint(heights.getFirst()).header().firstPosition();
+        return reader.getFirstExpectedPosition();
     }
 
     @Override
     public long findEndPosition() {
+        long nextHeight = Math.max(0, heights.getLast()) + 1;
+        if (nextHeight <= reader.readLastExpectedHeight()) {
+            throw new CommandException("the end of the order is unknown, because the blocks from height=" + nextHeight
+                    + " are damaged or missing; give --to or --to-time");
+        }
+        return findEndPosition(0);
+    }
+
+    @Override
+    public long findEndPosition(long sufficientPosition) {
         return heights.isEmpty()
                 ? 0
                 : readCheckpoint(heights.getLast()).header().getEndPosition();
@@ -73,15 +80,23 @@ final class StoredSource implements ExportSource {
         return block.getHeight();
     }
 
+    private CertifiedBlock readBlock(long height) {
+        CertifiedBlock block = reader.readBlock(height);
+        if (block == null) {
+            throw new CommandException("the block at height=" + height + " is no longer stored");
+        }
+        return block;
+    }
+
     private Checkpoint readCheckpoint(long height) {
-        Checkpoint checkpoint = Objects.requireNonNull(reader.readBlock(height)).checkpoint();
+        Checkpoint checkpoint = readBlock(height).checkpoint();
         verifier.verifyCheckpoint(checkpoint);
         return checkpoint;
     }
 
     /** An empty block contributes nothing, so it needs no pairing check. */
     private EntryBlock readEntries(long height) {
-        CertifiedBlock block = Objects.requireNonNull(reader.readBlock(height));
+        CertifiedBlock block = readBlock(height);
         if (!block.entries().isEmpty()) {
             verifier.verifyCheckpoint(block.checkpoint());
         }

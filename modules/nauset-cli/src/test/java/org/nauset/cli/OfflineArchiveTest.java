@@ -1,0 +1,227 @@
+package org.nauset.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.storage.LogReader;
+import org.nauset.storage.LogStore;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.TestStore;
+import org.nauset.storage.disk.LocalDisk;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.history.ArchiveImport;
+
+/** The audit, export and import of block files and logs that are incomplete or forged. */
+class OfflineArchiveTest {
+    private static final List<CertifiedBlock> CHAIN = TestLog.extendChain(List.of(), 305, Bytes.parseHex("0a0b0c"));
+
+    @TempDir
+    Path directory;
+
+    private Path genesisFile;
+
+    @BeforeEach
+    void writeGenesis() {
+        genesisFile = directory.resolve("genesis.json");
+        GenesisFile.write(genesisFile, TestLog.GENESIS);
+    }
+
+    @Test
+    void rejectsACopyWhoseLastFileHasAGap() throws Exception {
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 0, CHAIN.subList(0, 99));
+        runCommand("audit", "verify", copy).assertSuccess();
+        TestLog.writeBlockFile(copy, 1, CHAIN.subList(99, 130));
+
+        assertThat(runCommand("audit", "verify", copy)
+                        .assertFailure("problem_count=1")
+                        .output())
+                .contains("\"problem\":\"gap\",\"first_height\":131,\"last_height\":199");
+        runCommand("export", copy).assertFailure("height=131");
+        assertThat(runCommand("export", "--to=100", copy).assertSuccess().output())
+                .hasLineCount(100);
+    }
+
+    @Test
+    void exportsNothingByDefaultFromAnArchiveWithoutItsFirstFile() throws Exception {
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 1, CHAIN.subList(99, 199));
+
+        runCommand("export", copy).assertFailure("position=0 is not stored");
+        assertThat(runCommand("export", "--from=99", copy).assertSuccess().output())
+                .hasLineCount(100);
+    }
+
+    @Test
+    void exportsADataDirectoryFromItsFirstRetainedPosition() throws Exception {
+        Path data = directory.resolve("data");
+        StoreSettings settings = StoreSettings.createDefaults(TestLog.GENESIS, 0)
+                .withSegmentBytes(4096)
+                .withRetention(1, null);
+        long firstPosition;
+        try (TestStore fixture = new TestStore(new LocalDisk(data), settings)) {
+            for (CertifiedBlock block : CHAIN) {
+                fixture.getStore().appendFetchedBlock(block);
+                fixture.syncStore();
+            }
+            fixture.getStore().saveSnapshot(new Snapshot(CHAIN.getLast().checkpoint(), Bytes.EMPTY));
+            fixture.syncStore();
+            fixture.getStore().setFloor(1000, 250);
+            fixture.advanceTime(1000);
+            firstPosition = fixture.getArchive().getFirstRetainedPosition();
+        }
+        // A block below the retained height, whose file has outlasted its neighbours.
+        TestLog.writeBlockFile(data.resolve("history"), 0, CHAIN.subList(9, 10));
+
+        assertThat(firstPosition).isGreaterThan(200);
+        assertThat(runCommand("export", data).assertSuccess().output()).hasLineCount((int) (306 - firstPosition));
+    }
+
+    @Test
+    void rejectsALogThatIsCutOff() throws Exception {
+        Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN);
+        assertThat(runCommand("export", data).assertSuccess().output()).hasLineCount(306);
+        try (FileChannel segment =
+                FileChannel.open(data.resolve(FileKind.SEGMENT.formatName(1)), StandardOpenOption.WRITE)) {
+            segment.truncate(segment.size() / 2);
+        }
+
+        runCommand("export", data).assertFailure("the end of the order is unknown");
+        runCommand("audit", "verify", data).assertFailure("problem_count=1");
+    }
+
+    @Test
+    void rejectsALogWhoseLastBlockIsDamaged() throws Exception {
+        Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN);
+        Path segment = data.resolve(FileKind.SEGMENT.formatName(1));
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length - 10] ^= 1;
+        Files.write(segment, content);
+
+        runCommand("export", data).assertFailure("the end of the order is unknown");
+        runCommand("audit", "verify", data).assertFailure("problem_count=1");
+    }
+
+    @Test
+    void passesNoAuditThatHasCheckedNothing() throws Exception {
+        Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN);
+
+        runCommand("audit", "verify", "--from-height=306", data).assertFailure("no block is stored from height=306");
+    }
+
+    @Test
+    void readsTheOtherSourcesBesideAnUnreadableDirectory() throws Exception {
+        byte[] seed = TestLog.CLUSTER.memberSecrets().get(2).validatorSeed().toByteArray();
+        Path data = TestLog.writeBlocks(directory.resolve("backup-12:00"), CHAIN);
+        TestLog.writeForkProof(data, TestLog.GENESIS, 2, seed);
+        String empty = "--data-dir=" + Files.createDirectory(directory.resolve("empty"));
+
+        assertThat(runCommand("forks", "list", empty, "--data-dir=" + data)
+                        .assertFailure("1 of 2 sources failed")
+                        .output())
+                .contains("\"validator\":2");
+        assertThat(runCommand("audit", "compare", empty, "--data-dir=" + data, "--data-dir=" + data)
+                        .assertFailure("1 of 3 sources")
+                        .output())
+                .contains("\"compared_count\":306");
+    }
+
+    @Test
+    void servesNoRecordOutsideTheHeightsOfItsFile() throws IOException {
+        Path archive = TestLog.writeBlockFile(directory.resolve("archive"), 0, CHAIN.subList(0, 99));
+        List<CertifiedBlock> blocks = new ArrayList<>(CHAIN.subList(99, 199));
+        blocks.add(forgeBlock(50));
+        blocks.add(forgeBlock(305));
+        TestLog.writeBlockFile(archive, 1, blocks);
+        StoreSettings settings = createSettings(archive);
+        LogStore.initializeArchive(settings);
+        Path data = TestLog.writeBlocks(directory.resolve("data"), List.of());
+
+        try (TestStore fixture = new TestStore(new LocalDisk(data), settings)) {
+            fixture.getStore().saveSnapshot(new Snapshot(CHAIN.get(198).checkpoint(), Bytes.EMPTY));
+            fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 199));
+            fixture.advanceTime(1000);
+            assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 199));
+            assertThat(fixture.getArchive().readBlock(50).checkpoint())
+                    .isEqualTo(CHAIN.get(49).checkpoint());
+        }
+    }
+
+    @Test
+    void findsAConflictWithAChainThatHasOnlyEmptyBlocksAfterTheFork() throws Exception {
+        Path original = TestLog.writeBlocks(directory.resolve("original"), CHAIN.subList(0, 8));
+        List<CertifiedBlock> fork = TestLog.appendEmptyBlocks(CHAIN.subList(0, 6), 12);
+        List<CertifiedBlock> forkEnds = new ArrayList<>(fork.subList(0, 6));
+        forkEnds.add(fork.getLast());
+
+        for (List<CertifiedBlock> blocks : List.of(fork, forkEnds)) {
+            Path other = TestLog.writeBlocks(directory.resolve("fork-" + blocks.size()), blocks);
+            runCommand("audit", "compare", "--data-dir=" + original, "--data-dir=" + other)
+                    .assertFailure("conflicting certified blocks");
+        }
+    }
+
+    @Test
+    void importMergesTheValidBlocksOfACopy() throws Exception {
+        Path archive = TestLog.writeBlockFile(directory.resolve("archive"), 1, CHAIN.subList(119, 199));
+        List<CertifiedBlock> firstBlocks = new ArrayList<>(CHAIN.subList(0, 99));
+        firstBlocks.set(49, forgeBlock(50));
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 0, firstBlocks);
+        TestLog.writeBlockFile(copy, 1, CHAIN.subList(99, 130));
+        StoreSettings settings = createSettings(archive);
+        assertThatThrownBy(() -> importCopy(settings, copy, 0)).hasMessageContaining("marker");
+        LogStore.initializeArchive(settings);
+
+        assertThat(importCopy(settings, copy, 0)).isEqualTo(new ArchiveImport.FileResult(98, LongRanges.of(50)));
+        assertThat(importCopy(settings, copy, 1)).isEqualTo(new ArchiveImport.FileResult(20, LongRanges.EMPTY));
+        TestLog.writeBlockFile(copy, 0, CHAIN.subList(49, 50));
+        assertThat(importCopy(settings, copy, 0).addedBlockCount()).isEqualTo(1);
+        assertThat(importCopy(settings, copy, 0).addedBlockCount()).isZero();
+
+        assertThat(runCommand("audit", "verify", archive).assertSuccess().output())
+                .contains("\"block_count\":199,");
+    }
+
+    private static ArchiveImport.FileResult importCopy(StoreSettings settings, Path copy, long number)
+            throws IOException {
+        LogReader source = LogReader.open(settings, List.of(new LocalDisk(copy)));
+        return new ArchiveImport(
+                        settings,
+                        source,
+                        checkpoint -> checkpoint.equals(
+                                CHAIN.get((int) checkpoint.header().height() - 1)
+                                        .checkpoint()))
+                .importFile(number);
+    }
+
+    private static CertifiedBlock forgeBlock(int height) {
+        CertifiedBlock block = CHAIN.get(height - 1);
+        Checkpoint checkpoint =
+                new Checkpoint(block.getHeader(), CHAIN.getFirst().checkpoint().signature());
+        return new CertifiedBlock(checkpoint, block.batch(), block.entries(), block.tree());
+    }
+
+    private static StoreSettings createSettings(Path archive) {
+        return StoreSettings.createDefaults(TestLog.GENESIS, 0).withRetention(1, new LocalDisk(archive));
+    }
+
+    private CommandResult runCommand(Object... arguments) throws Exception {
+        List<Object> allArguments = new ArrayList<>(List.of(arguments));
+        allArguments.add("--genesis=" + genesisFile);
+        return CommandResult.runCommand(directory, "", allArguments.toArray());
+    }
+}

@@ -1,0 +1,110 @@
+package org.nauset.storage.history;
+
+import java.io.IOException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.storage.LogReader;
+import org.nauset.storage.StorageException;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.MountedDisk;
+import org.nauset.storage.file.DamageException;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.log.BlockRecords;
+import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.offline.OfflineDirectory;
+
+/**
+ * Adds a copy's valid blocks to an archive, without its lock: the validator finds replaced files by itself. A file is replaced
+ * only by one with all of its valid blocks. Thread-safe for different files.
+ */
+public final class ArchiveImport {
+    /** @param rejectedHeights neither the archive nor the copy has a valid block for these, although the copy lists them */
+    public record FileResult(long addedBlockCount, LongRanges rejectedHeights) {}
+
+    private final LogReader source;
+    private final Predicate<Checkpoint> hasValidSignature;
+    private final int fileBlockCount;
+    private final StoreFiles files;
+
+    /** @throws IOException if the archive has no marker, or belongs to another cluster */
+    public ArchiveImport(StoreSettings settings, LogReader source, Predicate<Checkpoint> hasValidSignature)
+            throws IOException {
+        this.source = source;
+        this.hasValidSignature = hasValidSignature;
+        fileBlockCount = settings.fileBlockCount();
+        MountedDisk disk = Archive.createMountedDisk(settings);
+        disk.checkMarker();
+        files = StoreFiles.createForBlockFiles(disk, settings);
+        files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
+    }
+
+    public LongRanges readFileNumbers() {
+        return source.readStoredHeights().divideValues(fileBlockCount);
+    }
+
+    public FileResult importFile(long number) throws IOException {
+        long previousBytes = files.readFileSize(FileKind.BLOCKS, number);
+        OfflineDirectory archive = OfflineDirectory.openBlockFiles(files, LongRanges.of(number), fileBlockCount);
+        LongRanges offeredHeights = source.readStoredHeights().intersect(files.getFileHeights(number));
+        LongRanges keptHeights = LongRanges.EMPTY;
+        for (long height : files.getFileHeights(number)) {
+            try {
+                if (readValidBlock(archive, height) != null) {
+                    keptHeights = keptHeights.unite(LongRanges.of(height));
+                }
+            } catch (IOException readError) {
+                // The block may be intact, so only a valid copy may replace it.
+                if (readOfferedBlock(height) == null) {
+                    throw readError;
+                }
+            }
+        }
+        if (keptHeights.containsAll(offeredHeights)) {
+            return new FileResult(0, LongRanges.EMPTY);
+        }
+        try (StagedFile merged = new StagedFile(files, FileKind.IMPORTED_BLOCKS, number)) {
+            for (long height : keptHeights.unite(offeredHeights)) {
+                CertifiedBlock block =
+                        keptHeights.contains(height) ? readValidBlock(archive, height) : readOfferedBlock(height);
+                if (block != null) {
+                    merged.addBlock(new BlockContent(block));
+                }
+            }
+            long addedBlockCount = merged.getHeights().subtract(keptHeights).countValues();
+            if (addedBlockCount > 0) {
+                merged.sealFile();
+                if (!merged.getHeights().containsAll(keptHeights)
+                        || files.readFileSize(FileKind.BLOCKS, number) != previousBytes) {
+                    throw new IOException("file=" + FileKind.BLOCKS.formatName(number)
+                            + " has changed during the import; repeat the command");
+                }
+                merged.commitFile();
+            }
+            return new FileResult(addedBlockCount, offeredHeights.subtract(merged.getHeights()));
+        }
+    }
+
+    private @Nullable CertifiedBlock readValidBlock(OfflineDirectory archive, long height) throws IOException {
+        try {
+            return filterBlock(archive.readBlock(height, BlockRecords::readBlock));
+        } catch (DamageException damage) {
+            return null;
+        }
+    }
+
+    private @Nullable CertifiedBlock readOfferedBlock(long height) {
+        try {
+            return filterBlock(source.readBlock(height));
+        } catch (StorageException unreadableBlock) {
+            return null;
+        }
+    }
+
+    private @Nullable CertifiedBlock filterBlock(@Nullable CertifiedBlock block) {
+        return block != null && hasValidSignature.test(block.checkpoint()) ? block : null;
+    }
+}

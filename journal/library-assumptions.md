@@ -37,10 +37,8 @@ library passes the existing one-share tests, so it is another version, and the c
 
 ## Not fixed
 
-- `BufferBudget` counts payload bytes. A small slice can retain a larger network buffer, and calls that were refused are
-  not charged: a client that has stopped reading its socket can fill their flow-control windows.
+- `BufferBudget` counts payload bytes. A small slice can retain a larger network buffer.
 - The budgets sum to more than 1 GiB above 32 validators. The budget was not tested under the standard load.
-- gRPC's limit on stream resets is off.
 - Netty's leak detector reports buffers of the gRPC *client* in tests that leave responses unread when a connection ends.
   `EntryReader` did leak that way; see [client-throughput.md](client-throughput.md#unread-messages).
 

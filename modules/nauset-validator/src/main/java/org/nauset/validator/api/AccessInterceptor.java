@@ -13,6 +13,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.CallerRole;
@@ -76,10 +77,12 @@ final class AccessInterceptor implements ServerInterceptor {
     @Override
     public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
             ServerCall<RequestT, ResponseT> plainCall, Metadata headers, ServerCallHandler<RequestT, ResponseT> next) {
-        ServerCall<RequestT, ResponseT> call = addEpochMetadata(plainCall);
+        ClientConnection connection = connections.findConnection(plainCall.getAttributes());
+        ServerCall<RequestT, ResponseT> call = addEpochMetadata(
+                connection == null ? plainCall : BufferBudget.chargeUnsentFailure(plainCall, resources, connection));
         CallSession session = null;
         try {
-            session = authenticateCaller(call, headers);
+            session = authenticateCaller(connection, call, headers);
             authorizeCall(session, call.getMethodDescriptor());
         } catch (RefusalException refusal) {
             counters.recordRefusal(
@@ -111,8 +114,8 @@ final class AccessInterceptor implements ServerInterceptor {
         };
     }
 
-    private CallSession authenticateCaller(ServerCall<?, ?> call, Metadata headers) throws RefusalException {
-        ClientConnection connection = connections.findConnection(call.getAttributes());
+    private CallSession authenticateCaller(
+            @Nullable ClientConnection connection, ServerCall<?, ?> call, Metadata headers) throws RefusalException {
         if (connection == null) {
             throw new RefusalException(ErrorCode.UNAVAILABLE, "the connection has closed");
         }

@@ -22,6 +22,9 @@ import org.nauset.validator.api.fairness.SharedResource.Allocation;
 final class BufferBudget extends ServerStreamTracer.Factory implements ServerInterceptor {
     private static final Context.Key<CallBuffers> CONTEXT_KEY = Context.key("nauset-call-buffers");
 
+    /** A connection that is being read writes its trailers in the same iteration of its event loop. */
+    private static final long FAILURE_FLUSH_MILLIS = 100;
+
     private final ApiResources resources;
 
     BufferBudget(ApiResources resources) {
@@ -62,6 +65,24 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
         };
     }
 
+    /**
+     * Charges the flow-control window of a failed call whose trailers remain unsent. Until they are written, gRPC keeps
+     * what the client sends, and reports none of it. Must be called while gRPC starts the call.
+     */
+    static <RequestT, ResponseT> ServerCall<RequestT, ResponseT> chargeUnsentFailure(
+            ServerCall<RequestT, ResponseT> call, ApiResources resources, ClientConnection connection) {
+        CallBuffers buffers = Objects.requireNonNull(CONTEXT_KEY.get());
+        return new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void close(Status status, Metadata trailers) {
+                super.close(status, trailers);
+                if (!status.isOk()) {
+                    connection.scheduleTask(() -> buffers.chargeWindow(resources, connection), FAILURE_FLUSH_MILLIS);
+                }
+            }
+        };
+    }
+
     /** The buffered bytes of one call. Its monitor guards all fields. */
     private static final class CallBuffers extends ServerStreamTracer {
         /** Null before the call is authorized. */
@@ -74,6 +95,8 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
 
         private boolean isStalled;
         private long chargedBytes;
+        private boolean hasUnsentFailure;
+        private boolean isClosed;
 
         @Override
         public Context filterContext(Context context) {
@@ -113,8 +136,20 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
             updateCharge();
         }
 
+        synchronized void chargeWindow(ApiResources resources, ClientConnection connection) {
+            if (!isClosed) {
+                if (allocation == null) {
+                    allocation =
+                            resources.tryAllocate(ResourceKind.BUFFERED_BYTES, connection.getAccount(), 0, connection);
+                }
+                hasUnsentFailure = true;
+                updateCharge();
+            }
+        }
+
         @Override
         public synchronized void streamClosed(Status status) {
+            isClosed = true;
             if (allocation != null) {
                 allocation.release();
             }
@@ -122,8 +157,9 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
 
         private void updateCharge() {
             // A stalled Submit stream is not read, so the client can fill its flow-control window unobserved.
-            long unreadBytes = hasRequestStream ? ApiLimits.FLOW_CONTROL_WINDOW_BYTES : 0;
-            long bufferedBytes = requestBytes + (isStalled ? responseBytes + unreadBytes : 0);
+            long unreadBytes =
+                    hasUnsentFailure || (isStalled && hasRequestStream) ? ApiLimits.FLOW_CONTROL_WINDOW_BYTES : 0;
+            long bufferedBytes = requestBytes + unreadBytes + (isStalled ? responseBytes : 0);
             if (allocation != null && bufferedBytes != chargedBytes) {
                 chargedBytes = bufferedBytes;
                 allocation.setAmount(bufferedBytes);

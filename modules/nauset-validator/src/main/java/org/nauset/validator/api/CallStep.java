@@ -1,7 +1,5 @@
 package org.nauset.validator.api;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.nauset.validator.api.fairness.FairExecutor;
@@ -45,15 +43,7 @@ final class CallStep {
             isRetryScheduled.set(false);
             requestStep();
         };
-        try {
-            var _ = responses
-                    .getSession()
-                    .connection()
-                    .getEventLoop()
-                    .schedule(retry, miss.computeRetryDelayMillis(), TimeUnit.MILLISECONDS);
-        } catch (RejectedExecutionException exception) {
-            // The validator is stopping, and the call with it.
-        }
+        responses.getSession().connection().scheduleTask(retry, miss.computeRetryDelayMillis());
     }
 
     private void runAction() {

@@ -102,6 +102,19 @@ final class ClientConnection {
         return channel.eventLoop();
     }
 
+    Account getAccount() {
+        return account;
+    }
+
+    /** Thread-safe. Runs task on the event loop, unless the validator is stopping. */
+    void scheduleTask(Runnable task, long delayMillis) {
+        try {
+            var _ = getEventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+        } catch (RejectedExecutionException exception) {
+            // Stopping closes every connection.
+        }
+    }
+
     /** For steps that do not block. */
     FairExecutor getCallExecutor() {
         return executors.getLoopExecutors(getEventLoop()).calls();

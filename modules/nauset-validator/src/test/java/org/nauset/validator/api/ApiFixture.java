@@ -11,6 +11,8 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -186,14 +188,18 @@ final class ApiFixture implements AutoCloseable {
     }
 
     ManagedChannel openChannel() throws SSLException {
+        return openChannel(NioSocketChannel::new, 1 << 20);
+    }
+
+    ManagedChannel openChannel(ChannelFactory<Channel> channelFactory, int windowBytes) throws SSLException {
         ManagedChannel channel = NettyChannelBuilder.forAddress(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()))
                 .eventLoopGroup(eventLoops)
-                .channelType(NioSocketChannel.class)
+                .channelFactory(channelFactory)
                 .sslContext(
                         GrpcSslContexts.forClient().trustManager(TRUST_MANAGER).build())
                 .overrideAuthority(TlsIdentity.getServerName(0))
-                .flowControlWindow(1 << 20)
+                .flowControlWindow(windowBytes)
                 .disableRetry()
                 .build();
         channels.add(channel);

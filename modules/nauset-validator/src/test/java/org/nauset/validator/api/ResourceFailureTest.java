@@ -6,6 +6,9 @@ import static org.nauset.validator.api.ApiFixture.startCall;
 import static org.nauset.validator.api.ApiFixture.waitUntil;
 
 import com.google.protobuf.ByteString;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -20,6 +23,7 @@ import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
+import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.grpc.WatchReceiptsRequest;
@@ -107,6 +111,34 @@ final class ResourceFailureTest {
 
             KeyUpdates.assertServerClosesConnection(socket);
         }
+    }
+
+    /** gRPC frees a refused call's request only once its trailers are written. */
+    @Test
+    void closesAConnectionThatLeavesItsRefusalsUnread() throws Exception {
+        NausetStub otherStub = connectOtherMember();
+        NioSocketChannel socket = new NioSocketChannel();
+        socket.config().setReceiveBufferSize(4096);
+        NausetStub stub =
+                ApiFixture.attachToken(fixture.openChannel(() -> socket, 1 << 30), ApiFixture.READER.createToken(0));
+        startCall(stub::readEntries, ReadEntriesRequest.getDefaultInstance());
+        waitUntil(() -> fixture.server.getEntryStreamCount() == 1);
+        socket.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext context) {}
+        });
+        socket.config().setAutoRead(false);
+
+        GetReceiptRequest forbiddenRequest = GetReceiptRequest.getDefaultInstance();
+        waitUntil(() -> {
+            if (fixture.ledger.height < 64) {
+                fixture.appendBlock(1024, getGateway(0));
+            } else {
+                ApiFixture.sendWithoutHalfClose(stub, NausetGrpc.getGetReceiptMethod(), forbiddenRequest);
+            }
+            return fixture.server.getResources().getEvictionCount(ResourceKind.BUFFERED_BYTES) > 0;
+        });
+        assertOnlyOtherMemberRemains(otherStub);
     }
 
     private NausetStub connectOtherMember() throws Exception {

@@ -33,10 +33,10 @@ groups:
           summary: "{{ $labels.instance }} sees no validator to spare"
 
       - alert: NausetForkDetected
-        expr: max by (peer) (nauset_peer_muted) == 1
+        expr: max by (peer) (nauset_peer_muted) == 1 or nauset_muted == 1
         labels: {severity: critical}
         annotations:
-          summary: "Validator {{ $labels.peer }} signed conflicting units"
+          summary: "Validator {{ or $labels.peer $labels.instance }} signed conflicting units"
 
       - alert: NausetDiskNearlyFull
         expr: nauset_disk_nearly_full == 1

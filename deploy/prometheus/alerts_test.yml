@@ -62,6 +62,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'nauset_muted{job="nauset", instance="faulty"}', values: '1x30'}
+      - {series: 'nauset_muted{job="nauset", instance="healthy"}', values: '0x30'}
+    alert_rule_test:
+      - alertname: NausetForkDetected
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty, job: nauset}
+            exp_annotations: {summary: Validator faulty signed conflicting units}
+
+  - interval: 1m
+    input_series:
       - {series: 'nauset_disk_nearly_full{job="nauset", instance="faulty"}', values: '1x30'}
       - {series: 'nauset_disk_nearly_full{job="nauset", instance="healthy"}', values: '0x30'}
     alert_rule_test:

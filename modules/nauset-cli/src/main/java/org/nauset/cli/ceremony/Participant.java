@@ -36,8 +36,8 @@ import org.nauset.protocol.genesis.Genesis;
 
 /** One member's steps once the roster exists. Every step may be repeated. */
 final class Participant {
-    /** Allows for clock skew. Block timestamps never precede the genesis timestamp. */
-    private static final Duration MAX_TIMESTAMP_LEAD = Duration.ofMinutes(5);
+    /** Block timestamps never precede the genesis timestamp, and may lead the correct clocks by only this much. */
+    private static final Duration MAX_TIMESTAMP_LEAD = Duration.ofSeconds(1);
 
     private final MemberDirectory directory;
     private final ExchangeDirectory exchange;
@@ -75,7 +75,10 @@ final class Participant {
     Path publishDealing() {
         Instant timestamp = Instant.ofEpochMilli(roster.getDefinition().timestampMillis());
         if (timestamp.isAfter(Instant.now().plus(MAX_TIMESTAMP_LEAD))) {
-            throw new ConfigException(exchange.getRosterFile(), "timestamp=" + timestamp + " is in the future");
+            throw new ConfigException(
+                    exchange.getRosterFile(),
+                    "timestamp=" + timestamp
+                            + " is in the future; check this clock, and repeat this step after that time");
         }
         Path file = directory.getDocumentFile(DocumentKind.DEALING);
         if (!Files.exists(file)) {

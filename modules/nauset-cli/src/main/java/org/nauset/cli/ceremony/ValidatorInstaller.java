@@ -11,6 +11,7 @@ import org.nauset.cli.validator.OfflineStore;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
@@ -71,12 +72,8 @@ final class ValidatorInstaller {
     }
 
     void writeFiles(SharePair shares, SigningKey validatorKey, NetworkAddress metricsAddress) {
-        writeIfAbsent(
-                beaconShareFile,
-                file -> SecretKeyFile.write(file, shares.beaconShare().toByteArray()));
-        writeIfAbsent(
-                checkpointShareFile,
-                file -> SecretKeyFile.write(file, shares.checkpointShare().toByteArray()));
+        writeShare(beaconShareFile, shares.beaconShare());
+        writeShare(checkpointShareFile, shares.checkpointShare());
         writeIfAbsent(
                 directory.getKeyFile("tls.pem"),
                 file -> TlsIdentity.generate(genesis.computeSigningContext(), memberIndex, validatorKey)
@@ -90,6 +87,13 @@ final class ValidatorInstaller {
                 directory.directory().resolve("member.toml"),
                 file -> ClientFiles.writeConfig(
                         file, genesisFile, memberIndex, directory.getMemberKeyFile(), CallerRole.MEMBER));
+    }
+
+    private void writeShare(Path shareFile, Bytes share) {
+        writeIfAbsent(shareFile, file -> SecretKeyFile.write(file, share.toByteArray()));
+        if (!share.equals(Bytes.wrap(SecretKeyFile.read(shareFile)))) {
+            throw new ConfigException(shareFile, "is not this member's share; move it away, and repeat this step");
+        }
     }
 
     private void writeIfAbsent(Path file, Consumer<Path> writer) {

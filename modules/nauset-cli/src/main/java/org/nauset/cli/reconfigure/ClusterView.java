@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ChangeStatus;
@@ -66,6 +69,35 @@ public record ClusterView(
 
     public List<Integer> findBlockingMembers() {
         return ChangeStatus.findBlockingMembers(statuses.values(), getCommittee());
+    }
+
+    /**
+     * Those of {@link #findBlockingMembers}. If there are none, the validators for which any other waits, and the dealers that
+     * lack an ordered dealing and wait for nobody. These include the cause of a stall, but a liar can add others.
+     */
+    Set<Integer> findSuspectedMembers() {
+        Set<Integer> suspects = new TreeSet<>(findBlockingMembers());
+        if (!suspects.isEmpty()) {
+            return suspects;
+        }
+        statuses.values().forEach(status -> suspects.addAll(listAwaitedMembers(status)));
+        if (state.phase() == ChangeState.Phase.DEALING) {
+            getCommittee().listRecipients().stream()
+                    .map(Member::memberIndex)
+                    .filter(dealer -> !state.hasDealing(dealer))
+                    .filter(dealer -> Stream.ofNullable(statuses.get(dealer))
+                            .allMatch(status -> listAwaitedMembers(status).isEmpty()))
+                    .forEach(suspects::add);
+        }
+        return suspects;
+    }
+
+    /** Omits the indexes that are no recipients of the running change, which only a liar reports. */
+    List<Integer> listAwaitedMembers(ChangeStatus status) {
+        StartRecord start = state.start();
+        return status.listAwaitedMembers().stream()
+                .filter(index -> start != null && start.proposal().committee().findRecipient(index) != null)
+                .toList();
     }
 
     /** The valid approvals that any validator holds, by statement digest. */

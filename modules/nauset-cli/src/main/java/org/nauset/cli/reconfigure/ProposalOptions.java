@@ -1,7 +1,6 @@
 package org.nauset.cli.reconfigure;
 
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -55,19 +54,13 @@ final class ProposalOptions {
     @Nullable
     Integer protocolVersion;
 
-    @Option(
-            names = "--reset-block-time",
-            description = "Sets block time back to now, after a majority's clocks were ahead.")
-    boolean resetsBlockTime;
-
     ApprovalFile createProposal(Epoch epoch, long counter) {
         List<Announcement> announcements = announcementFiles.stream()
                 .map(file -> AnnouncementFile.read(file, epoch.clusterId()))
                 .distinct()
                 .toList();
-        boolean needsResharing = resetsBlockTime
-                || !Stream.of(announcements, removedMembers, absentMembers, parameters.keySet())
-                        .allMatch(Collection::isEmpty);
+        boolean needsResharing = !Stream.of(announcements, removedMembers, absentMembers, parameters.keySet())
+                .allMatch(Collection::isEmpty);
         if (protocolVersion != null
                 && !needsResharing
                 && protocolVersion == epoch.committee().protocolVersion()) {
@@ -96,7 +89,6 @@ final class ProposalOptions {
         return builder.setAbsentMembers(findIndexes(knownMembers, absentMembers))
                 .setParameters(ParameterFields.replaceFields(builder.getParameters(), parameters))
                 .setProtocolVersion(protocolVersion == null ? current.protocolVersion() : protocolVersion)
-                .setResetTimestamp(resetsBlockTime ? Instant.now().toEpochMilli() : 0)
                 .build();
     }
 

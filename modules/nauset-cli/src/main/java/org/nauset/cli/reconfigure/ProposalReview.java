@@ -1,6 +1,5 @@
 package org.nauset.cli.reconfigure;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +42,7 @@ final class ProposalReview {
                 next.protocolVersion(),
                 current.protocolVersion(),
                 Committee.NEWEST_PROTOCOL_VERSION);
-        MalformedException.checkRange(
-                "reset_timestamp_millis",
-                proposal.resetTimestampMillis(),
-                0,
-                Instant.now().toEpochMilli());
+        proposal.checkKeepsBlockTime();
         for (Member member : next.members()) {
             Member previous = current.findMember(member.memberIndex());
             if (previous == null || !previous.withAbsence(member.isAbsent()).equals(member)) {
@@ -85,9 +80,6 @@ final class ProposalReview {
         Map<String, Object> nextParameters = ParameterFields.listFields(next.parameters());
         ParameterFields.listFields(current.parameters())
                 .forEach((name, value) -> describeChange(lines, name, value, nextParameters.get(name)));
-        if (proposal.resetTimestampMillis() > 0) {
-            lines.add("  reset block time to " + Instant.ofEpochMilli(proposal.resetTimestampMillis()));
-        }
         current.members().stream()
                 .filter(member -> next.findMember(member.memberIndex()) == null)
                 .forEach(member -> lines.add("  remove " + formatMember(member) + " and revoke its clients"));

@@ -1,10 +1,13 @@
 package org.nauset.cli.reconfigure;
 
+import com.google.common.collect.Maps;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.control.CancelRecord;
 import org.nauset.protocol.control.ChangeState;
@@ -21,6 +24,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * The output of {@code reconfigure status}.
  *
  * @param members names by member index
+ * @param waitingFor by name, the recipients whose signature each validator lacks, by its own account
  * @param obstacles by name, each validator's own account of why it is not ready
  */
 record StatusLine(
@@ -37,6 +41,7 @@ record StatusLine(
         int quorumSize,
         List<ApprovalLine> pendingApprovals,
         List<String> blockingMembers,
+        Map<String, List<String>> waitingFor,
         Map<String, String> obstacles,
         Map<String, String> errors) {
 
@@ -66,7 +71,15 @@ record StatusLine(
         obstacles.values().removeIf(String::isEmpty);
         errors.values().removeIf(String::isEmpty);
         StartRecord start = view.state().start();
-        List<Integer> blockingMembers = view.findBlockingMembers();
+        Map<Integer, String> allNames = new TreeMap<>(names);
+        Stream.ofNullable(start)
+                .flatMap(record -> record.proposal().committee().members().stream())
+                .forEach(member -> allNames.put(member.memberIndex(), member.name()));
+        Map<String, List<String>> waitingFor = new LinkedHashMap<>();
+        view.statuses()
+                .forEach((index, status) ->
+                        waitingFor.put(names.get(index), selectNames(allNames, view.listAwaitedMembers(status))));
+        waitingFor.values().removeIf(List::isEmpty);
         return new StatusLine(
                 committee.epoch(),
                 view.getEpoch().startHeight(),
@@ -82,12 +95,14 @@ record StatusLine(
                 view.collectApprovals().entrySet().stream()
                         .map(entry -> ApprovalLine.create(view, entry.getKey(), entry.getValue()))
                         .toList(),
-                start == null
-                        ? List.of()
-                        : listNames(
-                                start.proposal().committee(), member -> blockingMembers.contains(member.memberIndex())),
+                selectNames(allNames, view.findSuspectedMembers()),
+                waitingFor,
                 obstacles,
                 errors);
+    }
+
+    private static List<String> selectNames(Map<Integer, String> names, Collection<Integer> memberIndexes) {
+        return List.copyOf(Maps.filterKeys(names, memberIndexes::contains).values());
     }
 
     private static List<String> listNames(Committee committee, Predicate<Member> filter) {

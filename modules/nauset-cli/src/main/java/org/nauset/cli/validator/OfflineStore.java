@@ -1,6 +1,8 @@
 package org.nauset.cli.validator;
 
 import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +10,7 @@ import java.util.function.Consumer;
 import org.nauset.cli.CommandException;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
+import org.nauset.protocol.file.DurableFiles;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.StorageException;
@@ -25,7 +28,17 @@ public final class OfflineStore {
         if (Files.exists(dataDirectory)) {
             throw new CommandException(dataDirectory + ": the data directory already exists");
         }
-        updateStore(dataDirectory, genesis, validatorIndex, SigningState::initializeStore);
+        // An incomplete store under the final name would pass for a lost disk.
+        Path temporaryDirectory = dataDirectory.resolveSibling(dataDirectory.getFileName() + ".tmp");
+        try {
+            if (Files.exists(temporaryDirectory)) {
+                MoreFiles.deleteRecursively(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            updateStore(temporaryDirectory, genesis, validatorIndex, SigningState::initializeStore);
+            DurableFiles.moveFile(temporaryDirectory, dataDirectory);
+        } catch (IOException exception) {
+            throw new CommandException(dataDirectory + ": cannot create the data directory: " + exception, exception);
+        }
     }
 
     static void markRecovering(Path dataDirectory, Genesis genesis, int validatorIndex) {

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -24,10 +26,14 @@ import org.nauset.cli.ceremony.dkg.Dealing;
 import org.nauset.cli.ceremony.dkg.DocumentKind;
 import org.nauset.cli.ceremony.dkg.Qualification;
 import org.nauset.cli.ceremony.dkg.Roster;
+import org.nauset.cli.validator.OfflineStore;
+import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Genesis;
 import supranational.blst.P2_Affine;
 
 /** Seven members, so f = 2 and q = 5. */
@@ -118,6 +124,51 @@ class CeremonyTest {
                     .containsExactly("bank-005");
         }
         ceremony.installAndCheck(listMembers(), digest);
+    }
+
+    /** An interrupt makes the first write to the new store fail. */
+    @Test
+    void repeatedInstallationCompletesAnInterruptedStore() {
+        ceremony.publishDealings(listMembers());
+        Bytes digest = agreeOnResult().genesisDigest();
+        installMember(0, digest);
+        Genesis genesis = GenesisFile.read(ceremony.getDirectory(0).getGenesisFile());
+        Path dataDirectory = ceremony.getDirectory(1).directory().resolve("data");
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> OfflineStore.initializeStore(dataDirectory, genesis, 1));
+        assertThat(Thread.interrupted()).isTrue();
+
+        installMember(1, digest);
+
+        OfflineStore.updateStore(
+                dataDirectory,
+                genesis,
+                1,
+                store -> assertThat(new SigningState(store).isConfirmed(0)).isTrue());
+        assertThat(dataDirectory.resolveSibling("data.tmp")).doesNotExist();
+    }
+
+    @Test
+    void refusesToDealForARosterThatWouldDateBlocksAhead() {
+        Roster.Definition definition = ceremony.roster.getDefinition();
+        ExchangeDirectory.writeJson(
+                ceremony.exchange.getRosterFile(),
+                new Roster.Definition(
+                        Instant.now().plus(Duration.ofMinutes(4)).toEpochMilli(),
+                        definition.parameters(),
+                        definition.announcements()));
+
+        assertThatThrownBy(() -> ceremony.openMember(0).publishDealing()).hasMessageContaining("is in the future");
+    }
+
+    @Test
+    void installationKeepsNoShareFileWithOtherContent() throws IOException {
+        ceremony.publishDealings(listMembers());
+        Bytes digest = agreeOnResult().genesisDigest();
+        installMember(0, digest);
+        Files.writeString(ceremony.getDirectory(0).getKeyFile("checkpoint-share.key"), "");
+
+        assertThatThrownBy(() -> installMember(0, digest)).hasMessageContaining("checkpoint-share.key");
     }
 
     @Test

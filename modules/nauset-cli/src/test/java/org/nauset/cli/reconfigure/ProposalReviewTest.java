@@ -81,6 +81,16 @@ class ProposalReviewTest {
     }
 
     @Test
+    void refusesAResetOfBlockTime() {
+        Proposal reset = new Proposal(
+                0, new ProposalBuilder(EPOCH.committee(), 0).build().committee(), false, 7);
+        ProposalReview review = new ProposalReview(
+                epochs, new ApprovalFile(EPOCH.clusterId(), new StartRecord(reset, Signatures.NONE), List.of()));
+
+        assertThatThrownBy(() -> review.checkProposal(false)).hasMessageContaining("--reset-block-time");
+    }
+
+    @Test
     void namesAnUnknownOrMalformedParameter() {
         ProtocolParameters parameters = EPOCH.committee().parameters();
         assertThat(ParameterFields.replaceFields(parameters, Map.of("fixed_votes", "10"))

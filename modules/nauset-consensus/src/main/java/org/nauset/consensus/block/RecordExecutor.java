@@ -121,7 +121,9 @@ final class RecordExecutor {
 
     private void addForger(int creator) {
         if (creator != context.getOwnIndex() && !forgers.get(creator)) {
-            LOGGER.warn("validator={} included an invalid control record; its units are no longer linked", creator);
+            LOGGER.warn(
+                    "validator={} included an invalid control record; its units are no longer linked",
+                    context.getMemberIndex(creator));
             forgers.set(creator);
         }
     }

@@ -33,6 +33,11 @@ public record CoreContext(
         return settings.validatorIndex();
     }
 
+    /** Logs name a validator by this index, as configuration, metrics and commands do. */
+    public int getMemberIndex(int committeeIndex) {
+        return cluster.getCommittee().members().get(committeeIndex).memberIndex();
+    }
+
     public int getValidatorCount() {
         return cluster.getValidatorCount();
     }

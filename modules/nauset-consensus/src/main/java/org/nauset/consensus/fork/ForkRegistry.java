@@ -63,7 +63,7 @@ final class ForkRegistry {
                     context.cluster().getValidatorKeys());
             return true;
         } catch (MalformedException e) {
-            LOGGER.warn("validator={} sent an invalid fork proof: {}", peer, e.getMessage());
+            LOGGER.warn("validator={} sent an invalid fork proof: {}", context.getMemberIndex(peer), e.getMessage());
             forgingPeers.set(peer);
             return false;
         }
@@ -130,7 +130,7 @@ final class ForkRegistry {
                     "this validator is muted by its peers: its keys signed two units for round={}. Stop every process with these keys, and keep their data and logs",
                     round);
         } else {
-            LOGGER.warn("muted validator={}: it signed two units for round={}", forker, round);
+            LOGGER.warn("muted validator={}: it signed two units for round={}", context.getMemberIndex(forker), round);
             ports.network().mutePeer(forker, new ForkProofMessage(proof));
         }
     }

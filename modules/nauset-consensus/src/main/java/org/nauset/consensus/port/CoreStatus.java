@@ -39,6 +39,29 @@ public record CoreStatus(
         return Math.max(0, backfill.missingHeights().getFirst());
     }
 
+    /** This status, as it is after ageMillis without a step of the core. */
+    public CoreStatus withAge(long ageMillis) {
+        return new CoreStatus(
+                phase,
+                lastSignedRound,
+                quorumRound,
+                decidedHeight,
+                certifiedHeight,
+                nextPosition,
+                clusterHeight,
+                backfill,
+                maintenance.withAge(ageMillis),
+                millisSinceCheckpoint + ageMillis,
+                newestRounds,
+                mutedValidators,
+                retainedUnitCount,
+                pendingBytes,
+                fetchRequestCount,
+                verifiedSignatureCount,
+                coinDecisionCount,
+                quorumCompletionCounts);
+    }
+
     /** Only an ACTIVE validator accepts submissions. */
     public enum Phase {
         /** Intact disk; waiting for q - 1 peers' replies. */

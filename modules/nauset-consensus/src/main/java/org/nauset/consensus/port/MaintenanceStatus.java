@@ -15,4 +15,15 @@ public record MaintenanceStatus(
         @Nullable String restartObstacle,
         @Nullable String wipeObstacle) {
     public static final MaintenanceStatus STARTING = new MaintenanceStatus(false, false, "starting", "starting");
+
+    /** An older status proves nothing about the present. */
+    public static final long MAX_AGE_MILLIS = 5000;
+
+    MaintenanceStatus withAge(long ageMillis) {
+        if (ageMillis <= MAX_AGE_MILLIS) {
+            return this;
+        }
+        String obstacle = "the consensus thread has completed no step for seconds=" + ageMillis / 1000;
+        return new MaintenanceStatus(isMuted, /* hasStoppedSigning= */ true, obstacle, obstacle);
+    }
 }

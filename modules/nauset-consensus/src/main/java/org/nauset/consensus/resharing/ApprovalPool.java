@@ -57,6 +57,9 @@ final class ApprovalPool {
             throw new MalformedException("a record with counter=%s does not apply in phase=%s at counter=%s"
                     .formatted(record.counter(), current.phase(), current.counter()));
         }
+        if (record instanceof StartRecord start) {
+            start.proposal().checkKeepsBlockTime();
+        }
         // Outside the lock, for which the consensus thread may wait.
         current.verifyPartialRecord(record, epoch, decoder);
         mergeApprovals(record.computeStatementDigest(), record);

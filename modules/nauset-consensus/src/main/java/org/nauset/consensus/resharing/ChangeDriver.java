@@ -17,6 +17,7 @@ import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ChangeStatus;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Committee;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -223,6 +224,12 @@ public final class ChangeDriver {
             return null;
         } else if (next.protocolVersion() > Committee.NEWEST_PROTOCOL_VERSION) {
             return "its software lacks protocol_version=" + next.protocolVersion();
+        }
+        try {
+            // A validator of an earlier release may have ordered the start record.
+            state.getStart().proposal().checkKeepsBlockTime();
+        } catch (MalformedException exception) {
+            return exception.getMessage();
         }
         return ports.readiness().findObstacle(next);
     }

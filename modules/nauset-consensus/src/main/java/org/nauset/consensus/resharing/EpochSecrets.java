@@ -99,9 +99,17 @@ public final class EpochSecrets {
 
     /** Finds the configured key, or one that {@link #addValidatorKey} has stored in any process. */
     public @Nullable SigningKey findValidatorKey(Bytes publicKey) {
-        if (hasPublicKey(configuredKey, publicKey)) {
-            return configuredKey;
-        }
+        return hasPublicKey(configuredKey, publicKey) ? configuredKey : findStoredKey(store, schemes, publicKey);
+    }
+
+    /** False for the public files of a {@link SecretStore}, such as epoch proofs. */
+    public static boolean isSecretName(String name) {
+        return ATTEMPT_NAME.matcher(name).matches()
+                || VALIDATOR_KEY_NAME.matcher(name).lookingAt();
+    }
+
+    /** Finds a key that {@link #addValidatorKey} has stored. */
+    public static @Nullable SigningKey findStoredKey(SecretStore store, SignatureSchemes schemes, Bytes publicKey) {
         Bytes seed = store.readSecret(getValidatorKeyName(publicKey));
         if (seed == null || seed.getLength() != Ed25519Keys.SEED_SIZE_BYTES) {
             return null;

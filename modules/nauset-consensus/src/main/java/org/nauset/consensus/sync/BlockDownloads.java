@@ -80,7 +80,10 @@ final class BlockDownloads {
                     .sum();
             return new VerifiedReply(true, blocks, totalBytes);
         } catch (MalformedException exception) {
-            LOGGER.warn("rejected blocks from validator={}: {}", download.peer, exception.getMessage());
+            LOGGER.warn(
+                    "rejected blocks from validator={}: {}",
+                    context.getMemberIndex(download.peer),
+                    exception.getMessage());
             return new VerifiedReply(false, List.of(), 0);
         }
     }

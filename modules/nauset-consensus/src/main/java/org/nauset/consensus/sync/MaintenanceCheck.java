@@ -210,9 +210,7 @@ public final class MaintenanceCheck {
 
     /** Returns member indexes, by which operators know the validators. */
     private List<Integer> listPeers(IntPredicate filter) {
-        return selectPeers(filter).stream()
-                .mapToObj(context.cluster().getCommittee().listMemberIndexes()::get)
-                .toList();
+        return selectPeers(filter).stream().mapToObj(context::getMemberIndex).toList();
     }
 
     /** A muted peer's connections are closed. */

@@ -73,7 +73,8 @@ final class SnapshotDownloads {
         try {
             appendChunk(download, offered, reply.chunk());
         } catch (MalformedException exception) {
-            LOGGER.warn("rejected a snapshot from validator={}: {}", peer, exception.getMessage());
+            LOGGER.warn(
+                    "rejected a snapshot from validator={}: {}", context.getMemberIndex(peer), exception.getMessage());
             sources.finishDownload(download, Outcome.FAILED);
         }
     }
@@ -91,7 +92,7 @@ final class SnapshotDownloads {
                     LOGGER.info(
                             "installing the snapshot at height={} from validator={}",
                             snapshot.getHeight(),
-                            download.peer);
+                            context.getMemberIndex(download.peer));
                     chain.installSnapshot(snapshot);
                     return true;
                 }

@@ -44,6 +44,7 @@ public final class EnvelopeVerification {
     /** An attestation waits at most this long for other packets. Its unit is ordered only after two more own units. */
     private static final long ATTESTATION_DELAY_MILLIS = 250;
 
+    private final List<Integer> memberIndexes;
     private final CoreSettings settings;
     private final UnitGraph graph;
     private final ClientRegistry registry;
@@ -75,6 +76,7 @@ public final class EnvelopeVerification {
         this.registry = registry;
         this.outbox = outbox;
         this.ports = ports;
+        memberIndexes = committee.listMemberIndexes();
         attestations = new AttestationTable(committee);
         assignment = new VerifierAssignment(committee, settings.validatorIndex());
         orderedQueue = new PriorityQueue<>(Comparator.comparing(
@@ -249,7 +251,7 @@ public final class EnvelopeVerification {
                                     && Arrays.asList(known).contains(Verdict.INVALID)) {
                                 LOGGER.warn(
                                         "validator={} included a badly signed envelope in round={}; its units are no longer linked",
-                                        creator,
+                                        memberIndexes.get(creator),
                                         verdicts.unit.getReference().round());
                                 forgers.set(creator);
                             }

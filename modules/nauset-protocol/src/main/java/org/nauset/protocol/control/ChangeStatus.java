@@ -43,12 +43,18 @@ public record ChangeStatus(
     public static List<Integer> findBlockingMembers(Collection<ChangeStatus> statuses, Committee current) {
         Map<Integer, Integer> reportCounts = new TreeMap<>();
         statuses.stream()
-                .flatMap(status -> Stream.concat(
-                                status.missingAcknowledgements.stream(), status.missingReadyMembers.stream())
-                        .distinct())
+                .flatMap(status -> status.listAwaitedMembers().stream())
                 .forEach(memberIndex -> reportCounts.merge(memberIndex, 1, Integer::sum));
         reportCounts.values().removeIf(count -> count <= current.getFaultBound());
         return List.copyOf(reportCounts.keySet());
+    }
+
+    /** The recipients whose signature this validator lacks, in ascending order. */
+    public List<Integer> listAwaitedMembers() {
+        return Stream.concat(missingAcknowledgements.stream(), missingReadyMembers.stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public static ChangeStatus decode(Bytes encoded) {

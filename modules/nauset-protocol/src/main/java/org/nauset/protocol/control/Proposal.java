@@ -17,7 +17,8 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  *
  * @param counter the {@link ChangeState#counter} at which it can start
  * @param keepsShares true if only the protocol version changes, without resharing
- * @param resetTimestampMillis replaces the last block's timestamp as the next epoch's start time; 0 for no reset
+ * @param resetTimestampMillis replaces the last block's timestamp as the next epoch's start time; 0 for no reset. Only the
+ *     proofs of existing epochs may have a reset; see {@link #checkKeepsBlockTime}.
  */
 public record Proposal(long counter, Committee committee, boolean keepsShares, long resetTimestampMillis) {
     /** Covers a record's fixed fields, its frame length and the unit's clock frame. */
@@ -80,6 +81,18 @@ public record Proposal(long counter, Committee committee, boolean keepsShares, l
         // The second limit keeps a refresh of the next committee possible.
         checkRecordSizes("current", current);
         checkRecordSizes("next", committee);
+    }
+
+    /**
+     * A condition for approving and completing a change. It is no rule of the chain, whose existing resets stay valid.
+     *
+     * @throws MalformedException if the proposal could date an entry before an earlier one
+     */
+    public void checkKeepsBlockTime() {
+        if (resetTimestampMillis != 0) {
+            throw new MalformedException("reset_timestamp_millis=" + resetTimestampMillis
+                    + " could date entries before readers' watermarks; expected a proposal without --reset-block-time");
+        }
     }
 
     /** How many validators must be ready before the epoch ends. */

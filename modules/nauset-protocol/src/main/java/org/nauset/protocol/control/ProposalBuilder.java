@@ -19,7 +19,6 @@ public final class ProposalBuilder {
     private Set<Integer> absentMembers = Set.of();
     private @Nullable ProtocolParameters parameters;
     private int protocolVersion;
-    private long resetTimestampMillis;
 
     public ProposalBuilder(Committee current, long counter) {
         this.current = current;
@@ -55,11 +54,6 @@ public final class ProposalBuilder {
         return this;
     }
 
-    public ProposalBuilder setResetTimestamp(long timestampMillis) {
-        resetTimestampMillis = timestampMillis;
-        return this;
-    }
-
     /** Unless they were set, the current ones adapted to the new validator count. */
     public ProtocolParameters getParameters() {
         return parameters != null
@@ -78,7 +72,7 @@ public final class ProposalBuilder {
                         .map(member -> member.withAbsence(absentMembers.contains(member.memberIndex())))
                         .toList(),
                 members.keySet().stream().mapToInt(index -> index + 1).reduce(current.nextMemberIndex(), Math::max));
-        Proposal proposal = new Proposal(counter, next, false, resetTimestampMillis);
+        Proposal proposal = new Proposal(counter, next, false, 0);
         proposal.checkSuccessor(current);
         return proposal;
     }

@@ -87,18 +87,38 @@ public final class TextFiles {
         }
     }
 
-    /** Durably creates {@code file} with mode 0600. An existing file is an error, because it may hold a key in use. */
+    /**
+     * Durably and atomically creates {@code file} with mode 0600. An existing file is an error, because it may hold a key in
+     * use.
+     */
     public static void writeSecretText(Path file, String text) {
-        createSecretFile(file, text);
+        // With a fixed name, a repetition removes the copy of the secret that a crash has left.
+        Path temporaryFile = file.resolveSibling("." + file.getFileName() + ".tmp");
         try {
-            DurableFiles.syncPath(file);
-            DurableFiles.syncDirectoryEntry(file);
+            try {
+                Files.deleteIfExists(temporaryFile);
+                createPrivateFile(temporaryFile, text);
+                DurableFiles.syncPath(temporaryFile);
+                Files.move(temporaryFile, file);
+                DurableFiles.syncDirectoryEntry(file);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
         } catch (IOException e) {
             throw new ConfigException(file, e);
         }
     }
 
+    /** Neither durable nor atomic. */
     static void createSecretFile(Path file, String text) {
+        try {
+            createPrivateFile(file, text);
+        } catch (IOException e) {
+            throw new ConfigException(file, e);
+        }
+    }
+
+    private static void createPrivateFile(Path file, String text) throws IOException {
         try (SeekableByteChannel channel = Files.newByteChannel(
                 file,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
@@ -107,8 +127,6 @@ public final class TextFiles {
             while (content.hasRemaining()) {
                 channel.write(content);
             }
-        } catch (IOException e) {
-            throw new ConfigException(file, e);
         }
     }
 }

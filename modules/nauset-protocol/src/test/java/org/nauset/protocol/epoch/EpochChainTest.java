@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.encoding.MalformedException;
@@ -44,7 +45,7 @@ class EpochChainTest {
     @Test
     void appliesATimestampReset() {
         EpochProof reset =
-                createProof(approveProposal(builder.setResetTimestamp(7).build(), 5), 40);
+                createProof(approveProposal(new Proposal(0, builder.build().committee(), false, 7), 5), 40);
         assertThat(reset.verifyProof(EPOCH, DECODER).startTimestampMillis()).isEqualTo(7);
     }
 

@@ -1,8 +1,10 @@
 package org.nauset.protocol.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +24,32 @@ class FileDurabilityTest {
     void syncsAKeyFileAndItsDirectory() throws IOException {
         Path file = directory.resolve("validator.key");
         assertThat(recordSyncedPaths(() -> SecretKeyFile.write(file, new byte[32])))
-                .containsExactlyInAnyOrder(file, directory);
+                .containsExactly(directory.resolve(".validator.key.tmp"), directory);
+        assertThat(SecretKeyFile.read(file)).isEqualTo(new byte[32]);
+    }
+
+    /** An interrupt closes the channel between the file's creation and its first write. */
+    @Test
+    void failedWriteOfAKeyLeavesNoFile() {
+        Path file = directory.resolve("validator.key");
+
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> SecretKeyFile.write(file, new byte[32])).isInstanceOf(ConfigException.class);
+        assertThat(Thread.interrupted()).isTrue();
+
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void writeOfAKeyRemovesTheRemainsOfACrashAndReplacesNoKey() throws IOException {
+        Path file = directory.resolve("validator.key");
+        Path temporaryFile = Files.createFile(directory.resolve(".validator.key.tmp"));
+
+        SecretKeyFile.write(file, new byte[32]);
+
+        assertThatThrownBy(() -> TextFiles.writeSecretText(file, "other")).isInstanceOf(ConfigException.class);
+        assertThat(SecretKeyFile.read(file)).isEqualTo(new byte[32]);
+        assertThat(temporaryFile).doesNotExist();
     }
 
     @Test

@@ -42,6 +42,18 @@ public record ServiceStatus(
         return ApiErrors.createError(ErrorCode.UNAVAILABLE, message, RETRY_DELAY_MILLIS);
     }
 
+    /** See {@link CoreStatus#withAge}. */
+    public ServiceStatus withAge(long ageMillis) {
+        return new ServiceStatus(
+                core.withAge(ageMillis),
+                epoch,
+                connectedPeers,
+                storedBytes,
+                freeDiskBytes,
+                isDiskNearlyFull,
+                isDiskFull);
+    }
+
     /** The indexes in the core's status are positions in this committee. */
     public Committee getCommittee() {
         return epoch.epoch().committee();

@@ -4,19 +4,29 @@ import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.crypto.SignatureSchemes;
+import org.nauset.consensus.epoch.StoredProofs;
+import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
 
@@ -36,8 +46,19 @@ record CredentialFiles(
                 getKeyPath(config, "epoch_key_directory", "keys/epochs", dataDirectory));
     }
 
-    ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex) {
-        SigningKey validatorKey = readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
+    /** @param importedProofs verified, in ascending order of epoch */
+    ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex, List<EpochProof> importedProofs) {
+        DirectorySecretStore store = new DirectorySecretStore(epochKeyDirectory);
+        List<String> storedNames = store.listNames();
+        storedNames.stream()
+                .filter(EpochSecrets::isSecretName)
+                .map(epochKeyDirectory::resolve)
+                .filter(Files::exists)
+                .forEach(CredentialFiles::checkPermissions);
+        SigningKey replacementKey =
+                Files.exists(validatorKeyFile) ? null : findReplacementKey(genesis, validatorIndex, store);
+        SigningKey validatorKey =
+                replacementKey != null ? replacementKey : readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
         Bytes publicKey = Bytes.wrap(validatorKey.getPublicKey());
         int genesisIndex = Lists.transform(genesis.members(), GenesisMember::validatorPublicKey)
                 .indexOf(publicKey);
@@ -47,18 +68,37 @@ record CredentialFiles(
                     "genesis_file lists this key at index %s; expected the key for validator_index=%s"
                             .formatted(genesisIndex, validatorIndex));
         }
-        // Only a validator that has received later shares or keys can do without those of the genesis.
+        // Only a validator that knows of later shares or keys can do without those of the genesis.
         boolean needsShares = genesisIndex >= 0
-                && new DirectorySecretStore(epochKeyDirectory).listNames().isEmpty();
+                && storedNames.isEmpty()
+                && importedProofs.stream()
+                        .allMatch(proof -> proof.start().proposal().keepsShares());
         boolean hasShares = validatorIndex < genesis.getValidatorCount()
                 && Files.exists(beaconShareFile)
                 && Files.exists(checkpointShareFile);
-        TlsIdentity identity = loadTlsIdentity(genesis, validatorIndex, publicKey, genesisIndex >= 0);
+        // The identity in the file belongs to the replaced key.
+        TlsIdentity identity = replacementKey != null
+                ? TlsIdentity.generate(genesis.computeSigningContext(), validatorIndex, replacementKey)
+                : loadTlsIdentity(genesis, validatorIndex, publicKey, genesisIndex >= 0);
+        if (needsShares && !hasShares) {
+            throw new ConfigException(
+                    Files.exists(beaconShareFile) ? checkpointShareFile : beaconShareFile,
+                    "no such file or directory. If a change has replaced the genesis shares, restore epoch_key_directory, or supply the epochs.json of `nauset reconfigure status --export-epochs`");
+        }
         return new ValidatorCredentials(
-                validatorKey,
-                needsShares || hasShares ? loadShares(genesis, validatorIndex) : null,
-                identity,
-                epochKeyDirectory);
+                validatorKey, hasShares ? loadShares(genesis, validatorIndex) : null, identity, epochKeyDirectory);
+    }
+
+    /** The stored key that the newest known epoch lists. The operator may then destroy validator_key_file. */
+    private @Nullable SigningKey findReplacementKey(Genesis genesis, int validatorIndex, SecretStore store) {
+        SignatureSchemes schemes = new NativeSignatureSchemes();
+        try {
+            Member member =
+                    new StoredProofs(genesis, store, schemes).getChain().findMember(validatorIndex, Integer.MAX_VALUE);
+            return member == null ? null : EpochSecrets.findStoredKey(store, schemes, member.validatorPublicKey());
+        } catch (MalformedException exception) {
+            throw new ConfigException(epochKeyDirectory, String.valueOf(exception.getMessage()), exception);
+        }
     }
 
     private static Path getKeyPath(ConfigFile config, String key, String defaultPath, Path dataDirectory) {

@@ -66,7 +66,7 @@ public record ValidatorConfig(
         return new ValidatorConfig(
                 genesis,
                 validatorIndex,
-                credentialFiles.loadCredentials(genesis, validatorIndex),
+                credentialFiles.loadCredentials(genesis, validatorIndex, epochFiles.importedProofs()),
                 epochFiles,
                 network,
                 storage,

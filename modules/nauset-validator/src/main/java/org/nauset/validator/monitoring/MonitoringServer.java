@@ -1,6 +1,7 @@
 package org.nauset.validator.monitoring;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -33,9 +34,12 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.validator.peer.ConnectionLimiter;
 import org.nauset.validator.peer.SocketTransport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves /metrics and the health checks over plain HTTP, one request per connection. No thread waits for a client. */
 public final class MonitoringServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MonitoringServer.class);
     private static final int MAX_CONNECTION_COUNT = 64;
     public static final int MAX_DESCRIPTOR_COUNT = ConnectionLimiter.computeMaxDescriptorCount(MAX_CONNECTION_COUNT);
 
@@ -51,6 +55,9 @@ public final class MonitoringServer implements AutoCloseable {
     private final BiFunction<String, String, @Nullable Health> healthCheck;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
+
+    /** One per minute, because anyone can request a scrape. */
+    private final RateLimiter warningLimiter = RateLimiter.create(1.0 / 60);
 
     /** Formats metrics, so that scrapes do not delay probes. A request that its full queue discards times out. */
     private final ExecutorService scrapeExecutor;
@@ -110,7 +117,7 @@ public final class MonitoringServer implements AutoCloseable {
             if (health != null) {
                 sendHealth(channel, health);
             } else if (path.equals("/metrics")) {
-                scrapeExecutor.execute(() -> sendText(channel, HttpResponseStatus.OK, METRICS_TYPE, metricsText.get()));
+                scrapeExecutor.execute(() -> sendMetrics(channel));
             } else {
                 sendText(
                         channel,
@@ -118,6 +125,22 @@ public final class MonitoringServer implements AutoCloseable {
                         TEXT_TYPE,
                         "expected /metrics, /livez, /readyz, /maintenancez or /maintenancez?operation=restart\n");
             }
+        }
+    }
+
+    /** An exception that left this thread would stop the validator. */
+    private void sendMetrics(Channel channel) {
+        try {
+            sendText(channel, HttpResponseStatus.OK, METRICS_TYPE, metricsText.get());
+        } catch (RuntimeException exception) {
+            if (warningLimiter.tryAcquire()) {
+                LOGGER.error("cannot format the metrics", exception);
+            }
+            sendText(
+                    channel,
+                    HttpResponseStatus.INTERNAL_SERVER_ERROR,
+                    TEXT_TYPE,
+                    "cannot format the metrics; the log has the cause\n");
         }
     }
 

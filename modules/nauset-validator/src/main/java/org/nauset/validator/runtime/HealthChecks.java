@@ -3,6 +3,7 @@ package org.nauset.validator.runtime;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.monitoring.MonitoringServer.Health;
@@ -12,8 +13,7 @@ final class HealthChecks {
     /** Far above any step or garbage collection, so that only a deadlock gets the process restarted. */
     private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(30);
 
-    /** An older status proves nothing about the present. */
-    private static final Duration MAX_REPORTED_STATUS_AGE = Duration.ofSeconds(5);
+    private static final Duration MAX_REPORTED_STATUS_AGE = Duration.ofMillis(MaintenanceStatus.MAX_AGE_MILLIS);
 
     private final Termination termination;
     private volatile @Nullable StatusPublisher publisher;

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class StatusPublisher implements EpochService {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatusPublisher.class);
 
+    /** A younger status is not copied, because every submission reads it. */
+    private static final long MIN_APPLIED_AGE_MILLIS = 500;
+
     private final ValidatorConfig config;
     private final EpochRunner runner;
     private final StatusSampler sampler;
@@ -101,9 +104,11 @@ final class StatusPublisher implements EpochService {
                 && !status.maintenance().hasStoppedSigning();
     }
 
-    /** Only after the first publishStatus. */
+    /** Only after the first publishStatus. It ages while the consensus thread is blocked, as on a hung disk. */
     ServiceStatus getStatus() {
-        return Objects.requireNonNull(status);
+        long ageMillis = getStatusAge().toMillis();
+        ServiceStatus published = Objects.requireNonNull(status);
+        return ageMillis < MIN_APPLIED_AGE_MILLIS ? published : published.withAge(ageMillis);
     }
 
     @Override

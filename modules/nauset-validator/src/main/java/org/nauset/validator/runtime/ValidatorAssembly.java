@@ -156,6 +156,7 @@ final class ValidatorAssembly {
         EpochStatus epoch = publisher.getStatus().epoch();
         certificate.updateCertificate(runner.getEpochChain(), epoch.change());
         submitActivation(epoch, publisher);
+        warnOfUnusedAddresses(runner.getEpochChain().getNewest().committee());
         transport.start();
         listenForClients(server);
         EpochMetrics.register(
@@ -261,6 +262,17 @@ final class ValidatorAssembly {
                 LOGGER.warn("Ignoring activation_file: {}", exception.getMessage());
             }
         }
+    }
+
+    /** This is no error, because an operator may set the address of a member before the change that adds it. */
+    private void warnOfUnusedAddresses(Committee committee) {
+        config.network().peerAddresses().keySet().stream()
+                .filter(index -> committee.findMember(index) == null)
+                .forEach(index -> LOGGER.warn(
+                        "peer_addresses.{} names no member of epoch={}, whose indexes are {}",
+                        index,
+                        committee.epoch(),
+                        committee.listMemberIndexes()));
     }
 
     private ApiServer createApiServer(ApiContext context) {

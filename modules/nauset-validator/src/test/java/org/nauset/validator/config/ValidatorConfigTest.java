@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -14,11 +16,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.tls.ValidatorTrustManager;
 import org.nauset.storage.StoreSettings;
 
 class ValidatorConfigTest {
@@ -98,6 +112,80 @@ class ValidatorConfigTest {
         Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> ValidatorConfig.read(file))
                 .hasMessageContainingAll(fileName, "permissions=rw-r--r--", "chmod 600");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSecretNames")
+    void refusesAnEpochSecretThatOthersCanRead(String name) throws IOException {
+        Path file = TestConfigFiles.writeValidator(directory, CLUSTER, 1, "");
+        DirectorySecretStore store = new DirectorySecretStore(directory.resolve("keys/epochs"));
+        for (String storedName : List.of(name, "entered-epoch")) {
+            store.writeSecret(storedName, Bytes.EMPTY);
+        }
+        Files.setPosixFilePermissions(
+                directory.resolve("keys/epochs/entered-epoch"), PosixFilePermissions.fromString("rw-r--r--"));
+        assertThat(ValidatorConfig.read(file).validatorIndex()).isOne();
+
+        Files.setPosixFilePermissions(
+                directory.resolve("keys/epochs").resolve(name), PosixFilePermissions.fromString("rw-r--r--"));
+
+        assertThatThrownBy(() -> ValidatorConfig.read(file))
+                .hasMessageContainingAll(name, "permissions=rw-r--r--", "chmod 600");
+    }
+
+    @Test
+    void needsNoGenesisSharesOnceTheEpochFileProvesARefresh() throws IOException {
+        Path file = TestConfigFiles.writeValidator(directory, SampleChange.CLUSTER, 1, "");
+        Files.delete(directory.resolve("keys/beacon-share.key"));
+        Files.delete(directory.resolve("keys/checkpoint-share.key"));
+        writeEpochFile(Proposal.createActivation(SampleChange.EPOCH.committee(), 0, 2));
+        assertThatThrownBy(() -> ValidatorConfig.read(file))
+                .hasMessageContainingAll("beacon-share.key: no such file", "epochs.json");
+
+        writeEpochFile(new ProposalBuilder(SampleChange.EPOCH.committee(), 0).build());
+
+        assertThat(ValidatorConfig.read(file).credentials().genesisShares()).isNull();
+    }
+
+    @Test
+    void needsNoReplacedValidatorKey() throws IOException, CertificateException {
+        Path file = TestConfigFiles.writeValidator(directory, SampleChange.CLUSTER, 1, "");
+        DirectorySecretStore store = new DirectorySecretStore(directory.resolve("keys/epochs"));
+        Bytes publicKey =
+                Bytes.wrap(new EpochSecrets(store, new NativeSignatureSchemes(), SampleChange.createKey(0), null)
+                        .addValidatorKey(store.generateSeed())
+                        .getPublicKey());
+        Files.delete(directory.resolve("keys/validator.key"));
+        Files.delete(directory.resolve("keys/tls.pem"));
+        assertThatThrownBy(() -> ValidatorConfig.read(file)).hasMessageContaining("validator.key: no such file");
+
+        Member member = SampleChange.EPOCH.committee().members().get(1);
+        store.writeSecret(
+                "proof-1",
+                createProof(new ProposalBuilder(SampleChange.EPOCH.committee(), 0)
+                                .putMember(member.withKeys(publicKey, member.memberPublicKey()))
+                                .build())
+                        .encode());
+
+        X509Certificate certificate =
+                ValidatorConfig.read(file).credentials().tlsIdentity().getCertificate();
+        assertThat(ValidatorTrustManager.createForValidator(SampleChange.EPOCH.getClusterSigningContext(), 1, publicKey)
+                        .checkCertificate(certificate))
+                .isEqualTo(publicKey);
+    }
+
+    static List<String> listSecretNames() {
+        return List.of("epoch-1-attempt-1-shares", "epoch-1-attempt-1-seed", "validator-" + "ab".repeat(32));
+    }
+
+    private void writeEpochFile(Proposal proposal) {
+        EpochProofFile.write(
+                directory.resolve("epochs.json"),
+                EpochChain.create(SampleChange.CLUSTER.genesis()).appendTrusted(createProof(proposal)));
+    }
+
+    private static EpochProof createProof(Proposal proposal) {
+        return SampleChange.createProof(SampleChange.approveProposal(proposal, 5), 9);
     }
 
     private ValidatorConfig readConfig(String extraToml) throws IOException {

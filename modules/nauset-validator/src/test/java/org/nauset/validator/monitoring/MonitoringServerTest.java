@@ -63,6 +63,13 @@ class MonitoringServerTest {
         assertThat(readResponse(sendText(requestLine + "\r\n\r\n"))).startsWith("HTTP/1.1 " + expectedCode);
     }
 
+    @Test
+    void failedScrapeIsAnErrorResponse() throws IOException {
+        metricsText.completeExceptionally(new IllegalStateException("a gauge has failed"));
+
+        assertThat(readResponse(sendText("GET /metrics HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 500");
+    }
+
     private Socket sendText(String text) throws IOException {
         Socket socket = sockets.register(new Socket(address.host(), address.port()));
         socket.getOutputStream().write(text.getBytes(UTF_8));

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -121,6 +123,34 @@ class ReadinessTest {
             forker.isForkDue = true;
 
             waitUntilNotReady(cluster, "is muted");
+        }
+    }
+
+    @Test
+    void metricsAgeWhileTheConsensusThreadIsBlocked(@TempDir Path directory) throws IOException {
+        AtomicReference<CompletableFuture<Void>> stepPermission =
+                new AtomicReference<>(CompletableFuture.completedFuture(null));
+        try (InProcessCluster cluster = new InProcessCluster(directory)) {
+            startCluster(cluster, new ValidatorExtensions() {
+                @Override
+                public void observeMessage(int peerIndex, VerifiedMessage verified) {
+                    stepPermission.get().join();
+                }
+            });
+
+            stepPermission.set(new CompletableFuture<>());
+            try {
+                TestSupport.waitUntil("the metrics report the stop", () -> {
+                    String metrics = cluster.requestPath(0, "/metrics").body();
+                    return metrics.contains("\nnauset_signing_stopped 1")
+                            && Pattern.compile("\nnauset_checkpoint_age_seconds ([5-9]|\\d\\d+)\\.")
+                                    .matcher(metrics)
+                                    .find();
+                });
+            } finally {
+                stepPermission.get().complete(null);
+            }
+            cluster.waitUntilReady();
         }
     }
 

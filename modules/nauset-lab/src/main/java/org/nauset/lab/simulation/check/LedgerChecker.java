@@ -15,7 +15,6 @@ import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
@@ -168,17 +167,13 @@ public final class LedgerChecker {
     }
 
     private void checkChain(BlockHeader header) {
-        Epoch epoch = changes.getEpochs().getNewest();
         boolean isSuccessor = lastHeader == null
                 ? header.previousDigest()
                                 .equals(clusterContext.getSigningContext().clusterId())
                         && header.firstPosition() == 0
                 : header.previousDigest().equals(lastHeader.computeDigest())
                         && header.firstPosition() == lastHeader.getEndPosition()
-                        && header.timestampMillis()
-                                >= (lastHeader.height() == epoch.startHeight()
-                                        ? epoch.startTimestampMillis()
-                                        : lastHeader.timestampMillis());
+                        && header.timestampMillis() >= lastHeader.timestampMillis();
         if (!isSuccessor) {
             throw new InvariantViolation("header_chain", header + " does not follow " + lastHeader);
         }

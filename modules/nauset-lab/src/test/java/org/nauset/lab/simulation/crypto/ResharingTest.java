@@ -209,9 +209,12 @@ class ResharingTest {
     @Test
     void boundsEachMembersProposalsButNotItsCancellation() {
         ChangeDriver driver = getNode(0).driver;
-        IntConsumer approver = timestamp -> driver.addApprovals(cluster.signApproval(
+        IntConsumer approver = versionIncrement -> driver.addApprovals(cluster.signApproval(
                 new StartRecord(
-                        cluster.createProposal().setResetTimestamp(timestamp).build(), Signatures.NONE),
+                        cluster.createProposal()
+                                .setProtocolVersion(1 + versionIncrement)
+                                .build(),
+                        Signatures.NONE),
                 3));
         IntStream.range(0, ChangeStatus.MAX_PROPOSALS_PER_MEMBER).forEach(approver);
         assertThatThrownBy(() -> approver.accept(99)).hasMessageContaining("maxProposalCount=4");

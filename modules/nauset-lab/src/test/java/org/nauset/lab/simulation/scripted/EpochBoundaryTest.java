@@ -101,22 +101,26 @@ class EpochBoundaryTest {
                 "the permission", () -> cluster.getStatus(0).maintenance().wipeObstacle() == null);
     }
 
-    /** No peer supplies a block, so only the next epoch's first snapshot ends the epoch at validator 3. */
+    /** No peer supplies a block, so only a snapshot just above the last block ends the epoch at validator 3. */
     @Test
     void validatorThatDecidedBeyondTheLastBlockInstallsItsSnapshot() {
         // Validator 3 receives the last rounds in one step, and decides them all before it executes the ready record.
         startCluster(script -> script.timingsByValidator = Map.of(3, new ProcessTiming(20_000, 20_000, 0, 0)));
-        ControlRecord start = changes.submitProposal(proposal -> proposal);
+        ClusterScript next = new ClusterScript();
+        next.snapshotInterval = 1;
+        ControlRecord start = changes.submitProposal(proposal -> proposal.setParameters(next.createParameters()));
         waitForReadySignatures(0);
         cluster.dropDeliveries(delivery -> delivery.recipient() == 3
                 && (delivery.message() instanceof CheckpointShare || delivery.message() instanceof BlockReply));
         cluster.delayDeliveries(delivery -> delivery.message() instanceof CheckpointShare ? 200 : 0);
         cluster.getValidator(3).changePauseCount(1);
         long lastHeight = changes.completeChange(start).startHeight();
-        cluster.limitRounds(lastHeight);
+        cluster.limitRounds(lastHeight + 3);
+        cluster.runFor(2000);
         cluster.getValidator(3).changePauseCount(-1);
         cluster.runFor(2000);
-        assertThat(cluster.getStatus(3).decidedHeight()).isGreaterThan(lastHeight);
+        assertThat(cluster.getReportedHeight())
+                .isBetween(lastHeight + 1, cluster.getStatus(3).decidedHeight());
 
         cluster.waitUntil("epoch=1", () -> changes.getEpoch(3) == 1);
     }

@@ -1,6 +1,8 @@
 package org.nauset.lab.simulation.scripted;
 
+import static org.assertj.core.api.Assertions.as;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -235,20 +237,20 @@ class EpochChangeTest {
     }
 
     @Test
-    void changeResetsABlockTimeThatWrongClocksHaveAdvanced() {
+    void changeKeepsABlockTimeThatWrongClocksHaveAdvanced() {
         startCluster(_ -> {});
         long dayMillis = 86_400_000;
         cluster.simulation.getValidators().forEach(validator -> validator.setWallOffsetMillis(dayMillis));
         cluster.waitForIdenticalBlocks(20);
         cluster.simulation.getValidators().forEach(validator -> validator.setWallOffsetMillis(0));
-        assertThat(cluster.waitForIdenticalBlocks(20).getLast().getHeader().timestampMillis())
+
+        changes.changeCommittee(proposal -> proposal);
+
+        assertThat(cluster.waitForIdenticalBlocks(20).stream()
+                        .map(block -> block.getHeader().timestampMillis()))
+                .isSorted()
+                .last(as(LONG))
                 .isGreaterThan(ClusterKeys.GENESIS_TIMESTAMP_MILLIS + dayMillis);
-
-        changes.changeCommittee(proposal -> proposal.setResetTimestamp(ClusterKeys.GENESIS_TIMESTAMP_MILLIS));
-
-        long blockMillis =
-                cluster.waitForIdenticalBlocks(20).getLast().getHeader().timestampMillis();
-        assertThat(cluster.getProcess(0).getWallMillis() - blockMillis).isBetween(0L, 1000L);
     }
 
     private void startCluster(Consumer<ClusterScript> customizer) {

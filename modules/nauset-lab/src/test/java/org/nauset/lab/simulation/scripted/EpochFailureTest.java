@@ -20,15 +20,18 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
+import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.control.CancelRecord;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ReadyRecord;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** The failure cases of docs/epochs.md. */
@@ -140,6 +143,28 @@ class EpochFailureTest {
         assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(10), laterUnit))
                 .isZero();
         assertThat(listRecords(ControlRecord.class)).isEmpty();
+    }
+
+    @Test
+    void resetOfBlockTimeIsRefusedAndNeverCompletes() {
+        startCluster(script -> script.byzantineIndexes = List.of(3));
+        Committee next = changes.consortium
+                .createProposal()
+                .setAbsentMembers(List.of(3))
+                .build()
+                .committee();
+        ControlRecord start =
+                changes.consortium.approveProposal(new Proposal(0, next, false, ClusterKeys.GENESIS_TIMESTAMP_MILLIS));
+        changes.consortium.submitRecord(start);
+        cluster.runFor(5000);
+        assertThat(listRecords(ControlRecord.class)).isEmpty();
+
+        orderRecordFrame(start.encode());
+        cluster.runFor(10_000);
+
+        assertThat(changes.chain.getChange().phase()).isEqualTo(ChangeState.Phase.PREPARING);
+        assertThat(cluster.getProcess(0).getChangeStatus().obstacle()).contains("--reset-block-time");
+        changes.cancelChange();
     }
 
     /** A step is a change of a key directory, or a validator's certification of a block with a record. */

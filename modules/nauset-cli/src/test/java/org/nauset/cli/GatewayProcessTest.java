@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,13 +72,37 @@ class GatewayProcessTest {
 
         JsonNode reply = sendRequest("PUT", "a%3A1", "pay 1", 200);
         assertThat(reply.get("status").asText()).isEqualTo("final");
+        checkSupportCommands(reply.get("receipt"));
         gateway.destroyForcibly().waitFor();
         startGateway();
         for (String method : List.of("PUT", "GET", "DELETE")) {
             assertThat(sendRequest(method, "a:1", "pay 1", 200)).isEqualTo(reply);
         }
+        checkEncodedBodies();
         checkBadRequests();
-        checkSupportCommands(reply.get("receipt"));
+    }
+
+    /** Like Python's urllib, sends the whole request before it reads. */
+    private void checkEncodedBodies() throws IOException {
+        assertThat(sendRawRequest("Transfer-Encoding: gzip, chunked", "1\r\nx\r\n0\r\n\r\n"))
+                .contains(" 415 ");
+        assertThat(sendRawRequest("Content-Length: 1\r\nContent-Encoding: identity\r\nContent-Encoding: gzip", "x"))
+                .contains(" 415 ");
+        assertThat(sendRawRequest("Content-Length: 1\r\nContent-Range: bytes 0-0/2", "x"))
+                .contains(" 400 ");
+        assertThat(sendRawRequest("Content-Length: 50000000\r\nConnection: close", "x".repeat(50_000_000)))
+                .contains(" 413 ");
+    }
+
+    private String sendRawRequest(String headers, String body) throws IOException {
+        URI uri = URI.create("http://" + listenAddress);
+        try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+            String request = "PUT /v1/instructions/b HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + token + "\r\n"
+                    + headers + "\r\n\r\n" + body;
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
+                    .readLine();
+        }
     }
 
     private void checkBadRequests() throws Exception {
@@ -82,6 +110,8 @@ class GatewayProcessTest {
         assertThat(sendRequest("DELETE", "b", "", 404).toString()).contains("idempotency_key=b");
         assertThat(sendRequest("PUT", "b", "", 400).toString()).contains("payload_bytes=0");
         assertThat(sendRequest("PUT", "b", "x".repeat(32_769), 413).toString()).contains("max_payload_bytes=32768");
+        assertThat(sendRequest("PUT", "a:1", "x".repeat(32_769), 409).toString())
+                .contains("another payload");
         assertThat(sendRequest("PUT", "a:1;2", "pay 1", 400).toString()).contains("key is invalid");
         assertThat(sendRequest("PUT", "a%2Fb", "x", 400).toString()).contains("malformed");
         assertThat(sendRequest("PUT", "b?wait=1", "x", 400).toString()).contains("parameter wait ");
@@ -97,25 +127,32 @@ class GatewayProcessTest {
         String member = "--config=" + layout.directory().resolve("members/1/member.toml");
         String reader = "--config=" + layout.directory().resolve("reader.toml");
         String gatewayId = receipt.get("gateway").asText();
+        // The gateway's cancellations precede its first instruction.
+        long position = receipt.get("position").asLong();
         assertThat(runCommand("member", "clients", member).assertSuccess().output())
                 .hasLineCount(1)
-                .contains(gatewayId, "\"next_ordinal\":1");
-        assertThat(runCommand("receipt", "fetch", member, "--gateway", gatewayId, "--sequence=0")
+                .contains(gatewayId, "\"next_ordinal\":" + (position + 1));
+        assertThat(runCommand("receipt", "fetch", member, "--gateway", gatewayId, "--sequence=" + position)
                         .parseLines())
                 .containsExactly(receipt);
-        assertThat(runCommand("receipt", "fetch", reader, "--position=0").parseLines())
+        assertThat(runCommand("receipt", "fetch", reader, "--position=" + position)
+                        .parseLines())
                 .containsExactly(receipt);
-        runCommand("receipt", "fetch", member, "--position=1").assertFailure("NOT_FOUND");
+        runCommand("receipt", "fetch", member, "--position=" + (position + 1)).assertFailure("NOT_FOUND");
 
         Instant time = Instant.ofEpochMilli(receipt.get("timestamp").asLong());
-        assertThat(runCommand("export", reader, "--member=1").assertSuccess().output())
-                .hasLineCount(1)
-                .isEqualTo(runCommand("tail", reader, "--from-time", time, "--count=1")
-                        .output());
+        List<JsonNode> entries =
+                runCommand("export", reader, "--member=1").assertSuccess().parseLines();
+        List<JsonNode> earlierEntries = entries.stream()
+                .filter(entry -> entry.get("timestamp").asLong() < time.toEpochMilli())
+                .toList();
+        assertThat(entries).hasSize((int) position + 1);
+        assertThat(runCommand("tail", reader, "--from-time", time, "--count=1").parseLines())
+                .containsExactly(entries.get(earlierEntries.size()));
         assertThat(runCommand("export", reader, "--to-time", time)
                         .assertSuccess()
-                        .output())
-                .isEmpty();
+                        .parseLines())
+                .isEqualTo(earlierEntries);
     }
 
     private void startGateway() throws IOException {

@@ -1,15 +1,14 @@
 package org.nauset.gateway;
 
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,10 +21,13 @@ import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Submission;
 import org.nauset.gateway.internal.journal.JournalCounters;
+import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A session's use of the cluster: it discovers where the key's history ends, sends committed rows and queues the receipts.
@@ -33,7 +35,8 @@ import org.nauset.protocol.grpc.ErrorCode;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback records the failure of its future.
 final class ClusterLink implements AutoCloseable {
-    private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(60);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLink.class);
+    private static final long DISCOVERY_RETRY_MILLIS = 250;
     /** Only the replay of a long history can exceed it. The next session then continues where the journal ends. */
     private static final int MAX_QUEUED_RECEIPT_COUNT = 262_144;
     /** It ends at the revocation's receipt, whatever that ordinal is. */
@@ -41,21 +44,34 @@ final class ClusterLink implements AutoCloseable {
             new GatewayStart(ByteReader.MAX_COUNTER - 1, 0, Map.of(), Set.of());
 
     private final SessionContext context;
+    private final JournalCounters counters;
+    private final PendingTable table;
     private final Runnable wakeUpHandler;
     private final Thread discoveryThread = new Thread(this::discoverHistory, "nauset-journal-discovery");
     private final BlockingQueue<Receipt> receipts = new LinkedBlockingQueue<>(MAX_QUEUED_RECEIPT_COUNT);
-    /** Committed rows that the gateway's in-flight limit has refused so far. */
-    private final Queue<PendingKey> unsentKeys = new ArrayDeque<>();
+    /** By sequence number, the rows that wait for the reservation or for the gateway's in-flight limit. */
+    private final NavigableMap<Long, PendingKey> unsentInstructions = new TreeMap<>();
+    /** The same for key tags and requested cancellations, to which the in-flight limit does not apply. */
+    private final NavigableMap<Long, PendingKey> unsentCancellations = new TreeMap<>();
+    /** The open numbers of rows that another instance has displaced. */
+    private final List<Long> abandonedSequences = new ArrayList<>();
 
+    private final long inheritedFenceEndSequence;
     private final AtomicInteger openFenceCount = new AtomicInteger();
     private volatile @Nullable GatewayStart history;
     private volatile @Nullable RuntimeException failure;
+    private volatile @Nullable String discoveryError;
     private @Nullable Gateway gateway;
     private long sentFenceEndSequence;
 
-    ClusterLink(SessionContext context, Runnable wakeUpHandler) {
+    ClusterLink(SessionContext context, JournalCounters counters, PendingTable table, Runnable wakeUpHandler) {
         this.context = context;
+        this.counters = counters;
+        this.table = table;
         this.wakeUpHandler = wakeUpHandler;
+        inheritedFenceEndSequence = counters.fenceEndSequence;
+        sentFenceEndSequence = counters.nextSequence;
+        table.listKeys().forEach(this::queueKey);
     }
 
     void startDiscovery() {
@@ -63,10 +79,20 @@ final class ClusterLink implements AutoCloseable {
         discoveryThread.start();
     }
 
-    /** The end of the key's history according to a quorum, or null until one has answered. */
+    /** The end of the key's history according to a quorum, or null until one has answered. Throws the discovery's failure. */
     @Nullable
     GatewayStart getHistory() {
+        RuntimeException discoveryFailure = history == null ? failure : null;
+        if (discoveryFailure != null) {
+            throw discoveryFailure;
+        }
         return history;
+    }
+
+    /** Why the last attempt of the discovery failed. */
+    @Nullable
+    String getDiscoveryError() {
+        return discoveryError;
     }
 
     @Nullable
@@ -88,42 +114,53 @@ final class ClusterLink implements AutoCloseable {
         return !receipts.isEmpty();
     }
 
-    boolean hasUnsentKeys() {
-        return !unsentKeys.isEmpty();
-    }
-
     /** Whether the receipt of each fenced sequence number has been queued. */
-    boolean isFenceFinal(long fenceEndSequence) {
-        return sentFenceEndSequence >= fenceEndSequence && openFenceCount.get() == 0;
+    boolean isFenceFinal() {
+        return sentFenceEndSequence >= counters.fenceEndSequence
+                && abandonedSequences.isEmpty()
+                && openFenceCount.get() == 0;
     }
 
-    /** Sends what the journal has just committed. The first call after the discovery sends every pending row. */
-    void sendChanges(
-            GatewayStart knownHistory, JournalCounters counters, PendingTable table, List<PendingKey> changedKeys) {
-        Gateway opened = gateway == null ? openGateway(knownHistory, counters, table) : gateway;
+    /** Queues what the new or changed row has to sign next. Its instruction waits for its tag, so no loss can separate them. */
+    void queueKey(PendingKey pending) {
+        removeKey(pending);
+        if (pending.hasOpenKeyTag || pending.cancelRequest != CancelRequest.NONE) {
+            unsentCancellations.put(pending.getLowestOpenSequence(), pending);
+        } else {
+            unsentInstructions.put(pending.binding.sequence(), pending);
+        }
+    }
+
+    void removeKey(PendingKey pending) {
+        unsentInstructions.remove(pending.binding.sequence());
+        unsentCancellations.remove(pending.binding.sequence());
+        unsentCancellations.remove(pending.binding.sequence() - 1, pending);
+    }
+
+    void addAbandonedSequence(long sequence) {
+        abandonedSequences.add(sequence);
+    }
+
+    /**
+     * Sends what the journal has committed.
+     *
+     * @param fenceTag null until the session's fence has started
+     * @param signableEndSequence no row is signed from this number on
+     */
+    void sendChanges(GatewayStart knownHistory, @Nullable Bytes fenceTag, long signableEndSequence) {
         try {
-            takeFenceSequences(knownHistory, counters.fenceEndSequence, table)
-                    .forEach(sequence -> watchFence(opened.cancel(sequence)));
-            for (PendingKey pending : changedKeys) {
-                if (pending.isCancelRequested) {
-                    watchOutcome(pending, opened.cancel(pending.binding.sequence()));
-                } else {
-                    unsentKeys.add(pending);
-                }
-            }
-            for (; !unsentKeys.isEmpty(); unsentKeys.remove()) {
-                PendingKey pending = unsentKeys.element();
-                if (!pending.isCancelRequested) {
-                    watchOutcome(
-                            pending,
-                            opened.submit(pending.binding.sequence(), pending.payload, pending.binding.deadline()));
-                }
+            Gateway opened = gateway == null ? openGateway(knownHistory, signableEndSequence) : gateway;
+            sendRows(opened, signableEndSequence);
+            if (fenceTag != null) {
+                sendFence(opened, knownHistory, fenceTag);
             }
         } catch (ClientException error) {
-            // After OVERLOADED, the next receipt or heartbeat causes another attempt.
-            if (error.getCode() != ErrorCode.OVERLOADED) {
-                recordFailure(error);
-            }
+            // The limits have changed since the rows were checked. The next session checks them again.
+            recordFailure(
+                    error.getCode() == ErrorCode.MALFORMED
+                            ? new ClientException(
+                                    ErrorCode.UNAVAILABLE, error.getError().getMessage())
+                            : error);
         }
     }
 
@@ -137,44 +174,62 @@ final class ClusterLink implements AutoCloseable {
 
     private void discoverHistory() {
         try {
-            history = GatewayStart.discover(context.client(), context.credentials(), DISCOVERY_TIMEOUT);
-        } catch (RuntimeException exception) {
-            if (exception instanceof ClientException error && error.getCode() == ErrorCode.REVOKED) {
-                history = REVOKED_HISTORY;
-            } else {
-                failure = exception;
+            while (!tryDiscovery()) {
+                Thread.sleep(DISCOVERY_RETRY_MILLIS);
             }
+            wakeUpHandler.run();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        } catch (RuntimeException exception) {
+            recordFailure(exception);
         }
-        wakeUpHandler.run();
     }
 
-    private Gateway openGateway(GatewayStart knownHistory, JournalCounters counters, PendingTable table) {
-        Map<Long, Bytes> payloads = new HashMap<>();
-        Map<Long, Instant> deadlines = new HashMap<>();
-        Set<Long> cancelledSequences = new HashSet<>();
-        for (PendingKey pending : table.listKeys()) {
-            if (pending.isCancelRequested) {
-                cancelledSequences.add(pending.binding.sequence());
-            } else {
-                payloads.put(pending.binding.sequence(), pending.payload);
-                if (pending.binding.deadline() != null) {
-                    deadlines.put(pending.binding.sequence(), pending.binding.deadline());
-                }
+    private boolean tryDiscovery() {
+        try {
+            history = GatewayStart.discover(
+                    context.client(), context.credentials(), context.limits().discoveryTimeout());
+        } catch (ClientException error) {
+            if (error.getCode() == ErrorCode.REVOKED) {
+                history = REVOKED_HISTORY;
+            } else if (error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED) {
+                throw error;
+            } else if (!Thread.currentThread().isInterrupted()) {
+                discoveryError = error.getMessage();
+                LOGGER.warn("Asking again where the key's history ends: {}", error.getMessage());
             }
         }
-        long nextSequence = Math.max(counters.nextSequence, knownHistory.nextSequence());
-        // Unlike a later cancellation, a resumed one needs no lookup of an earlier receipt.
-        cancelledSequences.addAll(takeFenceSequences(knownHistory, counters.fenceEndSequence, table));
-        Gateway opened = Gateway.open(
-                context.client(),
-                context.credentials(),
-                context.gatewaySettings(),
-                new GatewayStart(counters.nextOrdinal, nextSequence, payloads, cancelledSequences, deadlines),
-                receipt -> {
+        return history != null;
+    }
+
+    /** Unlike a later submission or cancellation, a resumed one needs no lookup of an earlier receipt. */
+    private Gateway openGateway(GatewayStart knownHistory, long signableEndSequence) {
+        Map<Long, Bytes> payloads = new HashMap<>();
+        Map<Long, Instant> deadlines = new HashMap<>();
+        Map<Long, PendingKey> resumedKeys = unsentInstructions.headMap(signableEndSequence);
+        resumedKeys.forEach((sequence, pending) -> {
+            payloads.put(sequence, pending.payload);
+            if (pending.binding.deadline() != null) {
+                deadlines.put(sequence, pending.binding.deadline());
+            }
+        });
+        resumedKeys.clear();
+        // The revocation of a key that was never enrolled has the ordinal that an enrolment would have.
+        boolean mayLackEnrolment =
+                knownHistory.equals(REVOKED_HISTORY) && counters.nextOrdinal == context.getFirstOrdinal();
+        GatewayStart start = new GatewayStart(
+                mayLackEnrolment ? 0 : counters.nextOrdinal,
+                Math.max(sentFenceEndSequence, knownHistory.nextSequence()),
+                payloads,
+                Set.copyOf(listFenceSequences(knownHistory, 0, inheritedFenceEndSequence)),
+                deadlines);
+        Gateway opened =
+                Gateway.open(context.client(), context.credentials(), context.gatewaySettings(), start, receipt -> {
                     receipts.add(receipt);
                     wakeUpHandler.run();
                 });
         gateway = opened;
+        opened.waitForTermination().thenAccept(this::recordFailure);
         for (Submission resumed : opened.getResumedSubmissions()) {
             PendingKey pending = table.findBySequence(resumed.sequence());
             if (pending == null) {
@@ -186,20 +241,67 @@ final class ClusterLink implements AutoCloseable {
         return opened;
     }
 
-    /** The fenced numbers that may be open, have no pending row, and were not returned earlier. */
-    private List<Long> takeFenceSequences(GatewayStart knownHistory, long endSequence, PendingTable table) {
-        long firstSequence = sentFenceEndSequence;
-        sentFenceEndSequence = endSequence;
-        if (firstSequence == endSequence || knownHistory.equals(REVOKED_HISTORY)) {
+    /** In sequence order, because a number below an earlier one costs a lookup. */
+    private void sendRows(Gateway opened, long signableEndSequence) {
+        boolean isFull = false;
+        while (true) {
+            long cancelledSequence = getFirstSequence(unsentCancellations);
+            long sequence = Math.min(cancelledSequence, isFull ? Long.MAX_VALUE : getFirstSequence(unsentInstructions));
+            if (sequence >= signableEndSequence) {
+                return;
+            }
+            if (sequence == cancelledSequence) {
+                PendingKey pending = unsentCancellations.pollFirstEntry().getValue();
+                watchOutcome(pending, opened.cancel(sequence, pending.createNextTag()));
+            } else {
+                isFull = !trySubmit(opened, Objects.requireNonNull(unsentInstructions.get(sequence)));
+            }
+        }
+    }
+
+    /** After a refusal, the next receipt or heartbeat causes another attempt. */
+    private boolean trySubmit(Gateway opened, PendingKey pending) {
+        try {
+            watchOutcome(
+                    pending, opened.submit(pending.binding.sequence(), pending.payload, pending.binding.deadline()));
+            unsentInstructions.remove(pending.binding.sequence());
+            return true;
+        } catch (ClientException error) {
+            if (error.getCode() != ErrorCode.OVERLOADED) {
+                throw error;
+            }
+            return false;
+        }
+    }
+
+    private void sendFence(Gateway opened, GatewayStart knownHistory, Bytes tag) {
+        abandonedSequences.forEach(sequence -> watchFence(opened.cancel(sequence)));
+        abandonedSequences.clear();
+        long endSequence = counters.fenceEndSequence;
+        if (sentFenceEndSequence < endSequence) {
+            for (long sequence : listFenceSequences(knownHistory, sentFenceEndSequence, endSequence)) {
+                watchFence(opened.cancel(sequence, sequence == endSequence - 1 ? tag : Bytes.EMPTY));
+            }
+            sentFenceEndSequence = endSequence;
+        }
+    }
+
+    /** The numbers of the range that may be open and have no pending row. */
+    private List<Long> listFenceSequences(GatewayStart knownHistory, long firstSequence, long endSequence) {
+        if (knownHistory.equals(REVOKED_HISTORY)) {
             return List.of();
         }
         return Stream.concat(
                         knownHistory.cancelledSequences().stream().sorted(),
-                        LongStream.range(knownHistory.nextSequence(), endSequence)
+                        LongStream.range(Math.max(firstSequence, knownHistory.nextSequence()), endSequence)
                                 .boxed())
                 .filter(sequence ->
                         sequence >= firstSequence && sequence < endSequence && table.findBySequence(sequence) == null)
                 .toList();
+    }
+
+    private static long getFirstSequence(NavigableMap<Long, PendingKey> keys) {
+        return keys.isEmpty() ? Long.MAX_VALUE : keys.firstKey();
     }
 
     private void watchFence(Submission cancellation) {
@@ -214,7 +316,7 @@ final class ClusterLink implements AutoCloseable {
     /** Callers need not wait for the receipt's commit, because after a crash the cluster delivers the same receipt again. */
     private void watchOutcome(PendingKey pending, Submission submission) {
         watchSubmission(submission, receipt -> {
-            if (pending.matchesReceipt(receipt)) {
+            if (submission.sequence() == pending.binding.sequence() && pending.matchesReceipt(receipt)) {
                 pending.completeWaiters(receipt);
             }
         });
@@ -225,13 +327,13 @@ final class ClusterLink implements AutoCloseable {
             if (error == null) {
                 receiptHandler.accept(outcome.receipt());
             } else {
-                recordFailure(error instanceof RuntimeException cause ? cause : new IllegalStateException(error));
+                recordFailure(error);
             }
         });
     }
 
-    private void recordFailure(RuntimeException exception) {
-        failure = exception;
+    private void recordFailure(Throwable error) {
+        failure = error instanceof RuntimeException cause ? cause : new IllegalStateException(error);
         wakeUpHandler.run();
     }
 }

@@ -14,7 +14,7 @@ import org.nauset.client.internal.transport.GuardedFuture;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -23,14 +23,11 @@ import org.nauset.protocol.grpc.ErrorCode;
  *
  * <p>Thread-safe. The dependents of its futures run on the library's threads and must not block. A future fails with a
  * ClientException whose code is MALFORMED for an invalid argument, or UNAVAILABLE or OVERLOADED if the call should be
- * repeated, here or at another instance with the same journal.
+ * repeated, here or at another instance with the same journal. PRUNED means that the key is decided, but its receipt is lost.
  */
 public final class DurableGateway implements AutoCloseable {
-    /**
-     * Pending instructions span fewer sequence numbers than this: 3 s at 10,000 per second. Recovery from a stale journal
-     * relies on the value that earlier instances used, so it must never decrease.
-     */
-    private static final int MAX_PENDING_SPAN = 32_768;
+    /** No cluster has a higher payload limit. */
+    public static final int PAYLOAD_BYTES_LIMIT = ProtocolParameters.ENVELOPE_BYTES_LIMIT;
 
     private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
     private static final Instant MAX_DEADLINE = Instant.parse("9999-12-31T23:59:59Z");
@@ -38,13 +35,12 @@ public final class DurableGateway implements AutoCloseable {
     private static final Pattern KEY_FORMAT = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._~:@+=-]{1,255}");
 
     private final JournalWorker worker;
-    private final int maxPayloadBytes;
+    private final SessionContext context;
 
-    DurableGateway(SessionContext context) {
-        maxPayloadBytes =
-                Envelope.computeMaxPayloadBytes(context.client().getCommittee().parameters(), /* hasDeadline= */ true);
+    DurableGateway(SessionContext context, Duration startTimeout) {
+        this.context = context;
         worker = new JournalWorker(context);
-        worker.start(START_TIMEOUT);
+        worker.start(startTimeout);
     }
 
     /**
@@ -57,15 +53,20 @@ public final class DurableGateway implements AutoCloseable {
             ClientContext context, Credentials credentials, GatewaySettings settings, JournalSettings journal) {
         CallbackGuard.checkMayBlock("DurableGateway.open");
         credentials.checkRole(CallerRole.GATEWAY);
-        DeadlineSupport deadlines = new DeadlineSupport(context, credentials);
-        deadlines.startFetch();
-        return new DurableGateway(new SessionContext(
-                context, credentials, settings, journal, MAX_PENDING_SPAN, deadlines::checkProtocolVersion));
+        return new DurableGateway(
+                new SessionContext(
+                        context,
+                        credentials,
+                        settings,
+                        journal,
+                        new CommitteeWatcher(context, credentials),
+                        SessionContext.Limits.DEFAULTS),
+                START_TIMEOUT);
     }
 
     /**
      * Completes once the instruction is durable in the journal. Repeating the call is always safe. It fails with a
-     * {@link KeyConflictException} if the key has another payload.
+     * {@link KeyConflictException} if the key has another payload, or with an {@link AmbiguousKeyException}.
      *
      * @param idempotencyKey 1 to 255 ASCII letters, digits or characters of {@code ._~:@+=-}
      */
@@ -83,8 +84,8 @@ public final class DurableGateway implements AutoCloseable {
         if (deadline != null && (deadline.isBefore(Instant.EPOCH) || deadline.isAfter(MAX_DEADLINE))) {
             return rejectArgument("deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + MAX_DEADLINE);
         }
-        if (payload.isEmpty() || payload.getLength() > maxPayloadBytes) {
-            return rejectArgument("payload_bytes=" + payload.getLength() + "; expected 1 to " + maxPayloadBytes);
+        if (payload.isEmpty() || payload.getLength() > PAYLOAD_BYTES_LIMIT) {
+            return rejectArgument("payload_bytes=" + payload.getLength() + "; expected 1 to " + getMaxPayloadBytes());
         }
         return addRequest(
                 Request.Kind.SUBMIT,
@@ -107,13 +108,20 @@ public final class DurableGateway implements AutoCloseable {
         return worker.getStatus();
     }
 
+    /** The current limit for a new key. A known key is answered whatever its size. */
     public int getMaxPayloadBytes() {
-        return maxPayloadBytes;
+        return context.getMaxPayloadBytes();
     }
 
     /** Completes after {@link #close}, or fails with the cause of a permanent failure. */
     public CompletableFuture<Void> waitForTermination() {
         return GuardedFuture.createCopy(worker.getTermination());
+    }
+
+    /** Refuses further calls, and waits at most timeout for the pending outcomes. {@link #close} must follow. */
+    public void drain(Duration timeout) {
+        CallbackGuard.checkMayBlock("DurableGateway.drain");
+        worker.drain(timeout);
     }
 
     /** Releases the journal. Its pending instructions continue at the next instance. */
@@ -130,7 +138,13 @@ public final class DurableGateway implements AutoCloseable {
                     "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
         }
         Request request = new Request(
-                kind, key, payload, EntryLeaf.computePayloadDigest(payload), deadline, new GuardedFuture<>());
+                kind,
+                key,
+                payload,
+                EntryLeaf.computePayloadDigest(payload),
+                Tags.isReference(key, payload),
+                deadline,
+                new GuardedFuture<>());
         worker.addRequest(request);
         return request.reply();
     }

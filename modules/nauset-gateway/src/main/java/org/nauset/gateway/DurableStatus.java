@@ -17,14 +17,14 @@ public record DurableStatus(
         @Nullable GatewayStatistics gateway) {
     /** An instance passes through these in order, and returns to CONNECTING when it loses the journal. */
     public enum Phase {
-        /** It has no connection to the database, and refuses every call. */
+        /** Its database does not answer or holds an incomplete journal. It refuses every call. */
         CONNECTING,
         /** Another instance holds the journal. It refuses every call. */
         STANDBY,
         /** It compares the journal with the order. It answers for known keys, and refuses others. */
         RECOVERING,
         ACTIVE,
-        /** It was closed, or has failed permanently. */
+        /** It is stopping, was closed, or has failed permanently. */
         CLOSED
     }
 }

@@ -9,7 +9,7 @@ import org.nauset.client.gateway.Outcome;
  * An instruction that is in the journal. It gets an outcome without a further call, also after a crash.
  *
  * @param deadline that of the key's first submission
- * @param isRecovered true if the journal had lost the key, and the payload was found in the order
+ * @param isRecovered true if the journal had lost the key, and its outcome was found in the order
  * @param outcome never CONFLICT. It fails with a ClientException if this instance stops being active; submit again then.
  *     Completing it, as a timeout does, affects neither the instruction nor another caller.
  */

@@ -16,6 +16,7 @@ import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.journal.Database;
 import org.nauset.gateway.internal.journal.Journal;
+import org.nauset.gateway.internal.journal.JournalSchema;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,14 @@ final class JournalWorker {
     private final CompletableFuture<Boolean> startResult = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private volatile DurableStatus status = new DurableStatus(Phase.CONNECTING, "the gateway is starting", 0, null);
+    private final JournalWatchdog watchdog = new JournalWatchdog();
+    private volatile boolean isDraining;
 
     // Only the thread uses these fields.
     private final List<Request> stepRequests = new ArrayList<>();
     private boolean hasConnected;
-    private long committedNextSequence;
+    /** If true, missing tables may be those of a restore that is about to begin. */
+    private boolean hasSeenTables;
 
     JournalWorker(SessionContext context) {
         this.context = context;
@@ -70,7 +74,7 @@ final class JournalWorker {
             return;
         }
         // The thread sets the status before it empties the queue, so one of the two refuses the request.
-        DurableStatus current = status;
+        DurableStatus current = getStatus();
         if (current.phase() == Phase.ACTIVE || current.phase() == Phase.RECOVERING) {
             wakeUpSignal.release();
         } else if (requests.remove(request)) {
@@ -79,7 +83,28 @@ final class JournalWorker {
     }
 
     DurableStatus getStatus() {
-        return status;
+        DurableStatus current = status;
+        if (isDraining) {
+            return new DurableStatus(
+                    Phase.CLOSED, "the gateway is stopping", current.pendingCount(), current.gateway());
+        }
+        Duration silence = watchdog.getSilence();
+        if ((current.phase() == Phase.ACTIVE || current.phase() == Phase.RECOVERING)
+                && silence.compareTo(context.limits().journalTimeout()) > 0) {
+            // A standby may take the journal at any moment now.
+            return new DurableStatus(
+                    Phase.CONNECTING, "the journal has not answered for " + silence.toSeconds() + " s", 0, null);
+        }
+        return current;
+    }
+
+    void drain(Duration timeout) {
+        isDraining = true;
+        wakeUpSignal.release();
+        termination
+                .handle((result, failure) -> true)
+                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     CompletableFuture<Void> getTermination() {
@@ -93,31 +118,39 @@ final class JournalWorker {
     }
 
     private void runThread() {
-        try {
+        try (watchdog;
+                CommitteeSource unusedCommittees = context.committees()) {
             do {
                 runConnection();
             } while (waitForRetry());
-            refuseRequests(Phase.CLOSED, "the gateway is closed");
-            termination.complete(null);
         } catch (InterruptedException | RuntimeException | Error failure) {
             refuseRequests(Phase.CLOSED, "the gateway has failed: " + failure.getMessage());
             startResult.completeExceptionally(failure);
             termination.completeExceptionally(failure);
+            return;
         }
+        refuseRequests(Phase.CLOSED, "the gateway is closed");
+        termination.complete(null);
     }
 
     private void runConnection() throws InterruptedException {
         try (Database database = context.journalSettings()
                 .opener
                 .openDatabase(context.credentials().getClientId())) {
+            watchdog.watchConnection(database.getConnection());
             while (!database.tryLock()) {
                 hasConnected = true;
+                hasSeenTables = hasSeenTables || JournalSchema.hasTables(database.getConnection());
+                watchdog.recordProgress();
                 refuseRequests(Phase.STANDBY, "this instance is a standby; another one holds the journal");
                 if (!waitForRetry()) {
                     return;
                 }
             }
-            runSession(context.openJournal(database));
+            if (status.phase() == Phase.STANDBY) {
+                refuseRequests(Phase.STANDBY, "this instance is taking the journal, and checks that it is whole");
+            }
+            runSession(context.openJournal(database, !hasSeenTables, watchdog::recordProgress));
         } catch (SQLException exception) {
             if (!hasConnected) {
                 throw new IllegalStateException("cannot open the journal: " + exception.getMessage(), exception);
@@ -138,15 +171,15 @@ final class JournalWorker {
     }
 
     private void runSession(Journal journal) throws SQLException, InterruptedException {
-        hasConnected = true;
-        boolean isStale = journal.isCopy() || journal.getCounters().nextSequence < committedNextSequence;
-        try (Session session = new Session(context, journal, isStale, wakeUpSignal::release)) {
-            while (closeSignal.getCount() > 0) {
+        try (Session session = new Session(context, journal, wakeUpSignal::release)) {
+            hasConnected = true;
+            hasSeenTables = true;
+            while (closeSignal.getCount() > 0 && !(isDraining && requests.isEmpty() && status.pendingCount() == 0)) {
                 wakeUpSignal.drainPermits();
                 requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
                 session.runStep(stepRequests);
                 stepRequests.clear();
-                committedNextSequence = Math.max(committedNextSequence, journal.getCounters().nextSequence);
+                watchdog.recordProgress();
                 updateStatus(session.createStatus());
                 if (requests.isEmpty() && !session.hasQueuedReceipts()) {
                     boolean unusedIsSignalled =
@@ -158,7 +191,7 @@ final class JournalWorker {
 
     /** Returns false if the gateway is closed. */
     private boolean waitForRetry() throws InterruptedException {
-        return !closeSignal.await(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return !isDraining && !closeSignal.await(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void refuseRequests(Phase phase, String detail) {
@@ -173,12 +206,12 @@ final class JournalWorker {
     }
 
     private void updateStatus(DurableStatus next) {
-        if (next.phase() != status.phase()) {
-            if (next.phase() == Phase.CONNECTING) {
+        if (next.phase() == Phase.CONNECTING) {
+            if (!next.detail().equals(status.detail())) {
                 LOGGER.warn("phase={}: {}", next.phase(), next.detail());
-            } else if (next.phase() != Phase.CLOSED) {
-                LOGGER.info("phase={}: {}", next.phase(), next.detail());
             }
+        } else if (next.phase() != status.phase() && next.phase() != Phase.CLOSED) {
+            LOGGER.info("phase={}: {}", next.phase(), next.detail());
         }
         status = next;
         if (next.phase() == Phase.ACTIVE || next.phase() == Phase.STANDBY) {

@@ -8,9 +8,11 @@ import org.nauset.client.gateway.Outcome;
 import org.nauset.client.internal.transport.GuardedFuture;
 import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.PendingRow;
+import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -18,15 +20,46 @@ import org.nauset.protocol.grpc.ErrorCode;
 final class PendingKey {
     final KeyBinding binding;
     final Bytes payload;
-    volatile boolean isCancelRequested;
+    volatile boolean hasOpenKeyTag;
+    volatile CancelRequest cancelRequest;
+    /** The reservation that was committed with the row; 0 if an earlier session did that. */
+    long reservedEndSequence;
 
+    private final Digest gatewayId;
     private final List<CompletableFuture<Outcome>> waiters = new ArrayList<>(1);
     private final CompletableFuture<Outcome> result = new CompletableFuture<>();
 
-    PendingKey(PendingRow row) {
+    PendingKey(PendingRow row, Digest gatewayId) {
         binding = row.binding();
         payload = row.payload();
-        isCancelRequested = row.isCancelRequested();
+        hasOpenKeyTag = row.hasOpenKeyTag();
+        cancelRequest = row.cancelRequest();
+        this.gatewayId = gatewayId;
+    }
+
+    PendingRow toRow() {
+        return new PendingRow(binding, payload, hasOpenKeyTag, cancelRequest);
+    }
+
+    long getLowestOpenSequence() {
+        return binding.sequence() - (hasOpenKeyTag ? 1 : 0);
+    }
+
+    /** Returns false if a cancellation was requested already. */
+    boolean requestCancellation(boolean isTagged) {
+        if (cancelRequest != CancelRequest.NONE) {
+            return false;
+        }
+        cancelRequest = isTagged ? CancelRequest.TAGGED : CancelRequest.UNTAGGED;
+        return true;
+    }
+
+    /** The payload of the cancellation under the row's lowest open number. */
+    Bytes createNextTag() {
+        if (hasOpenKeyTag) {
+            return createTag(Tags.Kind.KEY);
+        }
+        return cancelRequest == CancelRequest.TAGGED ? createTag(Tags.Kind.CANCELLATION) : Bytes.EMPTY;
     }
 
     static Outcome createOutcome(Receipt receipt) {
@@ -38,17 +71,24 @@ final class PendingKey {
         return new Outcome(status, receipt);
     }
 
-    /** Whether the row accounts for the entry that has taken its sequence number. */
+    /** Whether the row accounts for the entry that has taken its sequence number, or that of its key's tag. */
     boolean matchesReceipt(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
+        if (leaf.sequence() != binding.sequence()) {
+            return Tags.isCancellationWith(leaf, createTag(Tags.Kind.KEY));
+        }
         if (leaf.isExpiry()) {
             return binding.deadline() != null
                     && receipt.checkpoint().header().timestampMillis()
                             > binding.deadline().toEpochMilli();
         }
-        return leaf.kind() == EntryKind.INSTRUCTION
-                ? leaf.payloadDigest().equals(binding.payloadDigest())
-                : leaf.kind() == EntryKind.CANCELLATION && isCancelRequested;
+        if (leaf.kind() == EntryKind.INSTRUCTION) {
+            return leaf.payloadDigest().equals(binding.payloadDigest());
+        }
+        // The tag counts also if the journal has lost the request.
+        return Tags.isUntaggedCancellation(leaf)
+                ? cancelRequest == CancelRequest.UNTAGGED
+                : Tags.isCancellationWith(leaf, createTag(Tags.Kind.CANCELLATION));
     }
 
     /** Dependents of one shared future would accumulate while callers poll during an outage. */
@@ -74,6 +114,10 @@ final class PendingKey {
         if (result.completeExceptionally(error)) {
             listWaiters().forEach(waiter -> waiter.completeExceptionally(error));
         }
+    }
+
+    private Bytes createTag(Tags.Kind kind) {
+        return Tags.createTag(kind, gatewayId, binding.key());
     }
 
     private synchronized List<CompletableFuture<Outcome>> listWaiters() {

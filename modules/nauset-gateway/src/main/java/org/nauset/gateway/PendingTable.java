@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.nauset.gateway.internal.journal.PendingRow;
 
 /** The journal's pending rows in memory. Only the journal's thread uses it. */
 final class PendingTable {
@@ -14,12 +13,10 @@ final class PendingTable {
     private final NavigableMap<Long, PendingKey> bySequence = new TreeMap<>();
     private long payloadBytes;
 
-    PendingKey addRow(PendingRow row) {
-        PendingKey pending = new PendingKey(row);
-        byKey.put(row.binding().key(), pending);
-        bySequence.put(row.binding().sequence(), pending);
-        payloadBytes += row.payload().getLength();
-        return pending;
+    void addKey(PendingKey pending) {
+        byKey.put(pending.binding.key(), pending);
+        bySequence.put(pending.binding.sequence(), pending);
+        payloadBytes += pending.payload.getLength();
     }
 
     void removeKey(PendingKey pending) {
@@ -33,9 +30,11 @@ final class PendingTable {
         return byKey.get(key);
     }
 
+    /** The row whose instruction or open key tag has this number. */
     @Nullable
     PendingKey findBySequence(long sequence) {
-        return bySequence.get(sequence);
+        Map.Entry<Long, PendingKey> next = bySequence.ceilingEntry(sequence);
+        return next != null && next.getValue().getLowestOpenSequence() <= sequence ? next.getValue() : null;
     }
 
     /** A copy, in sequence order. */
@@ -45,7 +44,9 @@ final class PendingTable {
 
     /** Long.MAX_VALUE if the table is empty. */
     long getLowestSequence() {
-        return bySequence.isEmpty() ? Long.MAX_VALUE : bySequence.firstKey();
+        return bySequence.isEmpty()
+                ? Long.MAX_VALUE
+                : bySequence.firstEntry().getValue().getLowestOpenSequence();
     }
 
     int getCount() {

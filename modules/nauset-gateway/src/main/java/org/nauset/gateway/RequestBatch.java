@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.nauset.client.ClientException;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.journal.Journal;
@@ -15,8 +15,8 @@ import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.OutcomeRow;
 import org.nauset.gateway.internal.journal.PendingRow;
-import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.encoding.Digest;
+import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The requests of one transaction, in the order of their arrival. */
@@ -28,22 +28,18 @@ final class RequestBatch {
     private final PendingTable table;
     private final SessionContext context;
     private final DurableStatus status;
-    private final boolean isGatewayFull;
     private final Map<String, OutcomeRow> outcomesByKey = new HashMap<>();
-    private final List<PendingRow> addedRows = new ArrayList<>();
+    private final List<PendingKey> addedKeys = new ArrayList<>();
     private final List<OutcomeRow> revokedRows = new ArrayList<>();
-    private final List<Long> cancelledSequences = new ArrayList<>();
-    private final List<PendingKey> changedKeys = new ArrayList<>();
+    private final List<PendingKey> cancelledKeys = new ArrayList<>();
     private final List<Runnable> replies = new ArrayList<>();
 
-    RequestBatch(
-            Journal journal, PendingTable table, SessionContext context, DurableStatus status, boolean isGatewayFull) {
+    RequestBatch(Journal journal, PendingTable table, SessionContext context, DurableStatus status) {
         this.journal = journal;
         counters = journal.getCounters();
         this.table = table;
         this.context = context;
         this.status = status;
-        this.isGatewayFull = isGatewayFull;
     }
 
     void writeRequests(List<Request> requests) throws SQLException {
@@ -52,29 +48,30 @@ final class RequestBatch {
                         .map(Request::key)
                         .toList())
                 .forEach(row -> outcomesByKey.put(row.binding().key(), row));
-        Set<Digest> orphanDigests = journal.findOrphanDigests(requests.stream()
-                .filter(this::isUnknown)
-                .map(Request::payloadDigest)
-                .toList());
+        Orphans orphans = new Orphans(
+                journal,
+                context.credentials().getClientId(),
+                requests.stream().filter(this::isUnknown).toList());
         for (Request request : requests) {
             try {
                 if (isUnknown(request)) {
-                    addKey(request, orphanDigests.contains(request.payloadDigest()));
+                    addKey(request, orphans);
                 }
                 DurableSubmission submission = applyToKnownKey(request);
                 replies.add(() -> request.reply().complete(submission));
-            } catch (ClientException | KeyConflictException refusal) {
+            } catch (ClientException | KeyConflictException | AmbiguousKeyException refusal) {
                 replies.add(() -> request.reply().completeExceptionally(refusal));
             }
         }
-        journal.addPendingRows(addedRows);
-        journal.addCancelRequests(cancelledSequences);
+        reserveSequences();
+        journal.addPendingRows(addedKeys.stream().map(PendingKey::toRow).toList());
+        journal.updatePendingRows(cancelledKeys.stream().map(PendingKey::toRow).toList());
         journal.addOutcomes(revokedRows);
     }
 
     /** The added and the cancelled keys. */
-    List<PendingKey> getChangedKeys() {
-        return changedKeys;
+    Stream<PendingKey> getChangedKeys() {
+        return Stream.concat(addedKeys.stream(), cancelledKeys.stream());
     }
 
     /** Must follow the commit. */
@@ -86,7 +83,7 @@ final class RequestBatch {
         return table.findByKey(request.key()) == null && !outcomesByKey.containsKey(request.key());
     }
 
-    private void addKey(Request request, boolean mayBeOrphan) throws SQLException {
+    private void addKey(Request request, Orphans orphans) throws SQLException {
         if (status.phase() != Phase.ACTIVE) {
             throw new ClientException(ErrorCode.UNAVAILABLE, status.detail());
         }
@@ -94,32 +91,68 @@ final class RequestBatch {
             throw new ClientException(
                     ErrorCode.NOT_FOUND, "idempotency_key=" + request.key() + " is not in the journal");
         }
-        OutcomeRow orphan = mayBeOrphan ? journal.claimOrphan(request.key(), request.payloadDigest()) : null;
+        OutcomeRow orphan = orphans.claimOutcome(request);
         if (orphan != null) {
             outcomesByKey.put(request.key(), orphan);
         } else if (counters.revocation != null) {
-            Receipt revocation = counters.revocation;
-            OutcomeRow row = new OutcomeRow(bindKey(request), revocation, false);
+            OutcomeRow row = new OutcomeRow(bindKey(request, 1), counters.revocation, false);
             revokedRows.add(row);
             outcomesByKey.put(request.key(), row);
         } else {
-            if (request.deadline() != null) {
-                context.deadlineCheck().run();
-            }
-            checkCapacity();
-            PendingRow row = new PendingRow(bindKey(request), request.payload(), false);
-            addedRows.add(row);
-            changedKeys.add(table.addRow(row));
+            checkClusterLimits(request);
+            // An expiry's entry names neither the payload nor the key.
+            boolean needsTag = context.supportsTags() && (request.deadline() != null || !request.isKeyReference());
+            int sequenceCount = needsTag ? 2 : 1;
+            checkCapacity(sequenceCount);
+            PendingKey pending = new PendingKey(
+                    new PendingRow(bindKey(request, sequenceCount), request.payload(), needsTag, CancelRequest.NONE),
+                    context.credentials().getClientId());
+            table.addKey(pending);
+            addedKeys.add(pending);
         }
     }
 
-    private KeyBinding bindKey(Request request) {
-        return new KeyBinding(request.key(), counters.nextSequence++, request.payloadDigest(), request.deadline());
+    /** The instruction gets the last of sequenceCount numbers. */
+    private KeyBinding bindKey(Request request, int sequenceCount) {
+        counters.nextSequence += sequenceCount;
+        return new KeyBinding(request.key(), counters.nextSequence - 1, request.payloadDigest(), request.deadline());
     }
 
-    private void checkCapacity() {
-        if (isGatewayFull
-                || counters.nextSequence - table.getLowestSequence() >= context.maxPendingSpan()
+    /** The reservation takes effect when an added row is final. Twice the backlog covers the rows that arrive until then. */
+    private void reserveSequences() {
+        if (!addedKeys.isEmpty()) {
+            long count = Math.min(2L * table.getCount(), context.limits().maxPendingSpan());
+            counters.reservedEndSequence = Math.max(
+                    counters.reservedEndSequence,
+                    counters.nextSequence + Math.max(count, context.limits().minReservedCount()));
+            addedKeys.forEach(pending -> pending.reservedEndSequence = counters.reservedEndSequence);
+        }
+    }
+
+    private void checkClusterLimits(Request request) {
+        // Read first, so that it cannot vouch for an older committee.
+        boolean isCurrent = context.committees().isCurrent();
+        String violation;
+        if (request.payload().getLength() > context.getMaxPayloadBytes()) {
+            violation = "payload_bytes=" + request.payload().getLength() + " exceeds max_payload_bytes="
+                    + context.getMaxPayloadBytes();
+        } else if (request.deadline() != null && !context.supportsDeadlines()) {
+            violation = "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has "
+                    + context.committees().getCommittee().protocolVersion();
+        } else {
+            return;
+        }
+        throw isCurrent
+                ? new ClientException(ErrorCode.MALFORMED, violation)
+                : new ClientException(
+                        ErrorCode.UNAVAILABLE, violation + ", but no validator has confirmed that recently");
+    }
+
+    private void checkCapacity(int sequenceCount) {
+        int inFlightLimit = Objects.requireNonNull(status.gateway()).inFlightLimit();
+        if (table.getCount() >= inFlightLimit
+                || counters.nextSequence + sequenceCount - table.getLowestSequence()
+                        > context.limits().maxPendingSpan()
                 || table.getPayloadBytes() >= MAX_PENDING_PAYLOAD_BYTES) {
             PendingKey oldest = table.findBySequence(table.getLowestSequence());
             throw new ClientException(
@@ -135,6 +168,14 @@ final class RequestBatch {
         if (pending == null) {
             OutcomeRow row = Objects.requireNonNull(outcomesByKey.get(request.key()));
             checkPayload(request, row.binding());
+            if (row.receipt() == null) {
+                throw new ClientException(
+                        ErrorCode.PRUNED,
+                        "idempotency_key=" + request.key() + " was decided with sequence="
+                                + row.binding().sequence()
+                                + ", but the validators pruned the receipt while no instance was running;"
+                                + " only an archive shows whether it is paid");
+            }
             return new DurableSubmission(
                     row.binding().sequence(),
                     row.binding().deadline(),
@@ -142,10 +183,8 @@ final class RequestBatch {
                     CompletableFuture.completedFuture(PendingKey.createOutcome(row.receipt())));
         }
         checkPayload(request, pending.binding);
-        if (request.kind() == Request.Kind.CANCEL && !pending.isCancelRequested) {
-            pending.isCancelRequested = true;
-            cancelledSequences.add(pending.binding.sequence());
-            changedKeys.add(pending);
+        if (request.kind() == Request.Kind.CANCEL && pending.requestCancellation(context.supportsTags())) {
+            cancelledKeys.add(pending);
         }
         return new DurableSubmission(
                 pending.binding.sequence(), pending.binding.deadline(), false, pending.addWaiter());

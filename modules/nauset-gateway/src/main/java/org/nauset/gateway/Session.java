@@ -1,17 +1,23 @@
 package org.nauset.gateway;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.gateway.internal.journal.OutcomeRow;
+import org.nauset.gateway.internal.journal.PendingRow;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,10 +25,8 @@ import org.slf4j.LoggerFactory;
  * One period in which an instance holds the journal. Each step is one transaction; replies and signatures follow its commit.
  * Only the journal's thread uses it.
  *
- * <p>A session accepts new keys once the journal reflects the key's whole history. A foreign entry, which no pending row
- * accounts for, shows that the journal is stale. The instance that signed it may have signed up to maxPendingSpan further
- * numbers, which could become final at any later time. So the session first cancels those numbers, the fence, and keeps
- * every foreign instruction as an orphan that a retry can claim.
+ * <p>A session accepts new keys once its {@link Fence} is final, because the journal then reflects the key's whole history. It
+ * keeps each foreign entry that may belong to a lost key as an orphan, which a retry can claim.
  */
 final class Session implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
@@ -30,47 +34,56 @@ final class Session implements AutoCloseable {
     private static final int MIN_STEP_RECEIPT_COUNT = 64;
 
     private static final int RECOVERY_STEP_RECEIPT_COUNT = 4096;
+    /** The longest wait for a new cluster's protocol version, without which the fence and the first keys get no tags. */
+    private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(10);
 
     private final SessionContext context;
     private final Journal journal;
     private final JournalCounters counters;
     private final PendingTable table = new PendingTable();
     private final ClusterLink link;
-    private boolean needsFence;
+    private final Fence fence;
     private Phase phase = Phase.RECOVERING;
+    /** The end of the highest reservation of a final row. */
+    private long confirmedEndSequence;
 
-    /** @param isStale true if the journal may have lost rows, whether or not the order shows it */
-    Session(SessionContext context, Journal journal, boolean isStale, Runnable wakeUpHandler) throws SQLException {
+    private @Nullable Long activationDeadlineNanos;
+    private @Nullable Committee checkedCommittee;
+
+    Session(SessionContext context, Journal journal, Runnable wakeUpHandler) throws SQLException {
         this.context = context;
         this.journal = journal;
         counters = journal.getCounters();
-        needsFence = isStale;
-        journal.readPendingRows().forEach(table::addRow);
-        link = new ClusterLink(context, wakeUpHandler);
+        journal.readPendingRows()
+                .forEach(row ->
+                        table.addKey(new PendingKey(row, context.credentials().getClientId())));
+        fence = new Fence(context, journal);
+        link = new ClusterLink(context, counters, table, wakeUpHandler);
         if (counters.revocation == null) {
             link.startDiscovery();
         }
     }
 
     void runStep(List<Request> requests) throws SQLException {
-        GatewayStart history = link.getHistory();
+        GatewayStart history = counters.revocation == null ? link.getHistory() : null;
         if (history != null) {
-            if (needsFence || history.nextSequence() > counters.nextSequence) {
-                needsFence = false;
-                extendFence(history.nextSequence());
-            }
             int maxCount =
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
-            recordReceipts(link.takeReceipts(maxCount), history);
+            recordReceipts(takeReceipts(maxCount, history), history);
+            cancelUnorderableKeys();
+            if (fence.getTag() == null && counters.nextOrdinal >= history.nextOrdinal() && !isWaitingForActivation()) {
+                fence.startFence(history);
+            }
         }
-        if (counters.revocation != null || (history != null && isRecovered(history))) {
+        if (counters.revocation != null || isRecovered()) {
             phase = Phase.ACTIVE;
         }
-        RequestBatch batch = new RequestBatch(journal, table, context, createStatus(), link.hasUnsentKeys());
+        RequestBatch batch = new RequestBatch(journal, table, context, createStatus());
         batch.writeRequests(requests);
         journal.commitChanges();
+        batch.getChangedKeys().forEach(link::queueKey);
         if (history != null && counters.revocation == null) {
-            link.sendChanges(history, counters, table, batch.getChangedKeys());
+            link.sendChanges(history, fence.getTag(), computeSignableEndSequence());
         }
         batch.sendReplies();
     }
@@ -97,37 +110,131 @@ final class Session implements AutoCloseable {
         if (phase == Phase.ACTIVE) {
             return counters.revocation == null ? "this instance holds the journal" : "the gateway key is revoked";
         }
-        return link.getHistory() == null
-                ? "the gateway is waiting for a quorum of validators"
-                : "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;
+        if (link.getGateway() != null) {
+            return "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;
+        }
+        String error = link.getDiscoveryError();
+        return "the gateway is waiting for a quorum of validators" + (error == null ? "" : "; last_error=" + error);
     }
 
-    private boolean isRecovered(GatewayStart history) {
+    private boolean isRecovered() {
         // A receipt is queued before its number counts as final, so the queue is checked second.
-        return counters.nextOrdinal >= history.nextOrdinal()
+        return fence.isTagFinal()
                 && table.getLowestSequence() >= counters.fenceEndSequence
-                && link.isFenceFinal(counters.fenceEndSequence)
+                && link.isFenceFinal()
                 && !link.hasQueuedReceipts();
+    }
+
+    private boolean isWaitingForActivation() {
+        if (activationDeadlineNanos == null) {
+            activationDeadlineNanos = System.nanoTime() + ACTIVATION_TIMEOUT.toNanos();
+        }
+        return context.committees().isActivationExpected() && activationDeadlineNanos - System.nanoTime() > 0;
+    }
+
+    /** The fence of every older copy of the journal covers the numbers below this one. */
+    private long computeSignableEndSequence() {
+        if (fence.isTagFinal()) {
+            confirmedEndSequence = Math.max(confirmedEndSequence, counters.fenceEndSequence);
+        }
+        return Math.max(
+                confirmedEndSequence,
+                Math.min(table.getLowestSequence(), counters.nextSequence)
+                        + context.limits().minReservedCount());
+    }
+
+    /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
+    private void cancelUnorderableKeys() throws SQLException {
+        Committee committee = context.committees().getCommittee();
+        if (committee.equals(checkedCommittee) || !context.committees().isCurrent() || isWaitingForActivation()) {
+            return;
+        }
+        checkedCommittee = committee;
+        for (PendingKey pending : table.listKeys()) {
+            if ((pending.payload.getLength() > context.getMaxPayloadBytes()
+                            || (pending.binding.deadline() != null && !context.supportsDeadlines()))
+                    && pending.requestCancellation(context.supportsTags())) {
+                LOGGER.warn("Cancelling idempotency_key={}, which exceeds the cluster's limits", pending.binding.key());
+                journal.updatePendingRows(List.of(pending.toRow()));
+                link.queueKey(pending);
+            }
+        }
+    }
+
+    private List<Receipt> takeReceipts(int maxCount, GatewayStart history) throws SQLException {
+        try {
+            return link.takeReceipts(maxCount);
+        } catch (ClientException error) {
+            if (error.getCode() == ErrorCode.PRUNED && skipPrunedReceipts(history)) {
+                journal.commitChanges();
+                throw new ClientException(
+                        ErrorCode.UNAVAILABLE, error.getError().getMessage());
+            }
+            throw error;
+        }
+    }
+
+    /** Continues at the end of history if pending rows account for every receipt up to there. Their outcomes stay unknown. */
+    private boolean skipPrunedReceipts(GatewayStart history) throws SQLException {
+        List<PendingKey> decidedKeys = new ArrayList<>();
+        List<PendingKey> taggedKeys = new ArrayList<>();
+        for (PendingKey pending : table.listKeys()) {
+            if (isFinal(pending.binding.sequence(), history)) {
+                decidedKeys.add(pending);
+            }
+            if (pending.hasOpenKeyTag && isFinal(pending.getLowestOpenSequence(), history)) {
+                taggedKeys.add(pending);
+            }
+        }
+        long missingCount = history.nextOrdinal() - counters.nextOrdinal;
+        if (missingCount <= 0
+                || missingCount != decidedKeys.size() + taggedKeys.size()
+                || history.nextSequence() > counters.nextSequence) {
+            return false;
+        }
+        taggedKeys.forEach(pending -> pending.hasOpenKeyTag = false);
+        journal.updatePendingRows(taggedKeys.stream().map(PendingKey::toRow).toList());
+        journal.removePendingRows(
+                decidedKeys.stream().map(pending -> pending.binding.sequence()).toList());
+        journal.addOutcomes(decidedKeys.stream()
+                .map(pending -> new OutcomeRow(pending.binding, null, false))
+                .toList());
+        counters.nextOrdinal = history.nextOrdinal();
+        LOGGER.warn("The validators no longer retain the receipts of key_count={} pending keys", decidedKeys.size());
+        return true;
+    }
+
+    private static boolean isFinal(long sequence, GatewayStart history) {
+        return sequence < history.nextSequence()
+                && !history.cancelledSequences().contains(sequence);
     }
 
     private void recordReceipts(List<Receipt> receipts, GatewayStart history) throws SQLException {
         if (receipts.isEmpty()) {
             return;
         }
-        fenceForeignEntries(receipts, history);
+        List<PendingRow> taggedRows = new ArrayList<>();
         List<Long> removedSequences = new ArrayList<>();
         List<OutcomeRow> outcomes = new ArrayList<>();
         List<Receipt> orphans = new ArrayList<>();
         for (Receipt receipt : receipts) {
             EntryLeaf leaf = receipt.leaf();
-            boolean isForeign = isForeign(receipt);
-            for (PendingKey pending : listDecidedKeys(leaf)) {
+            boolean isForeign = !leaf.kind().isRegistration() && checkEntry(receipt, history);
+            for (PendingKey pending : listAffectedKeys(leaf)) {
+                if (!isForeign) {
+                    confirmedEndSequence = Math.max(confirmedEndSequence, pending.reservedEndSequence);
+                }
+                if (!isForeign && Tags.findKind(leaf) == Tags.Kind.KEY) {
+                    pending.hasOpenKeyTag = false;
+                    taggedRows.add(pending.toRow());
+                    link.queueKey(pending);
+                    continue;
+                }
                 table.removeKey(pending);
+                link.removeKey(pending);
                 removedSequences.add(pending.binding.sequence());
                 if (isForeign) {
-                    // The key's true outcome may be under another number, so only the caller's retry can settle it.
-                    pending.failWaiters(
-                            "another instance has used sequence=" + leaf.sequence() + "; submit the key again");
+                    abandonKey(pending, leaf.sequence());
                 } else {
                     pending.completeWaiters(receipt);
                     outcomes.add(new OutcomeRow(pending.binding, receipt, false));
@@ -135,11 +242,12 @@ final class Session implements AutoCloseable {
             }
             if (leaf.kind() == EntryKind.REVOCATION) {
                 counters.revocation = receipt;
-            } else if (isForeign && leaf.kind() == EntryKind.INSTRUCTION) {
+            } else if (isForeign && !Tags.isUntaggedCancellation(leaf) && Tags.findKind(leaf) != Tags.Kind.SESSION) {
                 orphans.add(receipt);
             }
             counters.nextOrdinal = leaf.ordinal() + 1;
         }
+        journal.updatePendingRows(taggedRows);
         journal.removePendingRows(removedSequences);
         journal.addOutcomes(outcomes);
         journal.addOrphans(orphans);
@@ -151,50 +259,35 @@ final class Session implements AutoCloseable {
                 nowMillis - context.journalSettings().keyRetention.toMillis(), 2 * receipts.size());
     }
 
-    private List<PendingKey> listDecidedKeys(EntryLeaf leaf) {
-        if (leaf.kind() == EntryKind.REVOCATION) {
-            return table.listKeys();
+    /** Returns whether the entry is foreign. An active instance stops at one; its next start finds it again. */
+    private boolean checkEntry(Receipt receipt, GatewayStart history) {
+        EntryLeaf leaf = receipt.leaf();
+        PendingKey pending = table.findBySequence(leaf.sequence());
+        boolean isForeign = pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
+        if (phase != Phase.ACTIVE) {
+            fence.recordEntry(leaf, isForeign, history);
+        } else if (isForeign) {
+            throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()
+                    + " is not from this journal; another process has used the gateway key");
+        }
+        return isForeign;
+    }
+
+    private List<PendingKey> listAffectedKeys(EntryLeaf leaf) {
+        if (leaf.kind().isRegistration()) {
+            return leaf.kind() == EntryKind.REVOCATION ? table.listKeys() : List.of();
         }
         PendingKey pending = table.findBySequence(leaf.sequence());
         return pending == null ? List.of() : List.of(pending);
     }
 
-    private boolean isForeign(Receipt receipt) {
-        EntryLeaf leaf = receipt.leaf();
-        if (leaf.kind().isRegistration()) {
-            return false;
-        }
-        PendingKey pending = table.findBySequence(leaf.sequence());
-        return pending == null
-                ? leaf.kind() == EntryKind.INSTRUCTION || leaf.sequence() >= counters.fenceEndSequence
-                : !pending.matchesReceipt(receipt);
-    }
-
-    private void fenceForeignEntries(List<Receipt> receipts, GatewayStart history) throws SQLException {
-        for (Receipt receipt : receipts) {
-            EntryLeaf leaf = receipt.leaf();
-            if (!isForeign(receipt)) {
-                continue;
-            }
-            // If cancellations moved the fence, two recovering instances would extend each other's for ever.
-            extendFence(
-                    Math.max(history.nextSequence(), leaf.kind() == EntryKind.INSTRUCTION ? leaf.sequence() + 1 : 0));
-            if (phase == Phase.ACTIVE) {
-                journal.commitChanges();
-                throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()
-                        + " is not from this journal; another process has used the gateway key");
+    /** The key's true outcome may be under another number, so only the caller's retry can settle it. */
+    private void abandonKey(PendingKey pending, long usedSequence) {
+        pending.failWaiters("another instance has used sequence=" + usedSequence + "; submit the key again");
+        for (long sequence = pending.getLowestOpenSequence(); sequence <= pending.binding.sequence(); sequence++) {
+            if (sequence != usedSequence) {
+                link.addAbandonedSequence(sequence);
             }
         }
-    }
-
-    private void extendFence(long lowestOpenSequence) throws SQLException {
-        long endSequence = lowestOpenSequence + context.maxPendingSpan();
-        if (counters.fenceEndSequence <= lowestOpenSequence) {
-            LOGGER.warn(
-                    "The journal may be stale: nextSequence={}. No new key is accepted until the numbers below {} are final.",
-                    counters.nextSequence,
-                    endSequence);
-        }
-        journal.extendFence(endSequence);
     }
 }

@@ -1,30 +1,67 @@
 package org.nauset.gateway;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.gateway.internal.journal.Database;
 import org.nauset.gateway.internal.journal.Journal;
+import org.nauset.gateway.internal.journal.JournalOwner;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 
-/**
- * What all sessions of one instance share.
- *
- * @param deadlineCheck throws a ClientException unless a new key may have a deadline
- */
+/** What all sessions of one instance share. */
 record SessionContext(
         ClientContext client,
         Credentials credentials,
         GatewaySettings gatewaySettings,
         JournalSettings journalSettings,
-        int maxPendingSpan,
-        Runnable deadlineCheck) {
-    Journal openJournal(Database database) throws SQLException {
-        String owner = "gateway=" + credentials.getClientId().toHex() + " of cluster="
+        CommitteeSource committees,
+        Limits limits) {
+    /**
+     * Recovery from a stale journal relies on the two counts that earlier instances used, so they must never decrease.
+     *
+     * @param maxPendingSpan pending instructions span fewer sequence numbers than this
+     * @param minReservedCount an instance may always sign this many numbers from its lowest open one
+     * @param discoveryTimeout bounds one attempt to find the end of the key's history
+     * @param journalTimeout an instance whose database has not answered for this long refuses requests
+     */
+    record Limits(int maxPendingSpan, int minReservedCount, Duration discoveryTimeout, Duration journalTimeout) {
+        /** The span is 3 s at 10,000 per second. The journal's timeout is below that of a standby's takeover. */
+        static final Limits DEFAULTS = new Limits(32_768, 64, Duration.ofSeconds(60), Duration.ofSeconds(4));
+    }
+
+    Journal openJournal(Database database, boolean mayCreate, Runnable progressHandler) throws SQLException {
+        String name = "gateway=" + credentials.getClientId().toHex() + " of cluster="
                 + client.getSigningContext().clusterId().toHex();
-        boolean hasEnrolment = !client.getGenesis()
-                .initialClients()
-                .contains(credentials.getCaller().toIdentity());
-        return new Journal(database, owner, hasEnrolment ? 1 : 0);
+        JournalOwner owner = new JournalOwner(name, getFirstOrdinal(), limits.maxPendingSpan());
+        return new Journal(database, owner, mayCreate, progressHandler);
+    }
+
+    /** The ordinal after the key's enrolment, which a key of the genesis lacks. */
+    long getFirstOrdinal() {
+        return client.getGenesis()
+                        .initialClients()
+                        .contains(credentials.getCaller().toIdentity())
+                ? 0
+                : 1;
+    }
+
+    Bytes createTag(Tags.Kind kind, String subject) {
+        return Tags.createTag(kind, credentials.getClientId(), subject);
+    }
+
+    boolean supportsTags() {
+        return committees.getCommittee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION;
+    }
+
+    boolean supportsDeadlines() {
+        return committees.getCommittee().protocolVersion() >= Committee.EXPIRY_PROTOCOL_VERSION;
+    }
+
+    int getMaxPayloadBytes() {
+        return Envelope.computeMaxPayloadBytes(committees.getCommittee().parameters(), /* hasDeadline= */ true);
     }
 }

@@ -2,27 +2,23 @@ package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.nauset.client.fake.FakeCluster.createPayload;
 import static org.nauset.client.fake.FakeCluster.waitUntil;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.Gateway;
-import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.member.MemberClient;
 import org.nauset.gateway.DurableStatus.Phase;
@@ -30,37 +26,15 @@ import org.nauset.gateway.internal.journal.Database;
 import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.PendingRow;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
-/** What holds on every database. Closing a gateway writes nothing, so it leaves the journal as a crash does. */
-abstract class DurableGatewayContract {
-    static final int MAX_PENDING_SPAN = 32;
-
-    FakeCluster cluster;
-    private final List<DurableGateway> gateways = new ArrayList<>();
-
-    /** Equal names give the same journal within one test. */
-    abstract JournalSettings getJournal(String name) throws Exception;
-
-    /** Restores a backup of a journal that no gateway has open. */
-    abstract void copyJournal(String sourceName, String targetName) throws Exception;
-
-    @BeforeEach
-    void startCluster() throws IOException {
-        cluster = new FakeCluster(4, 2);
-    }
-
-    @AfterEach
-    void stopCluster() {
-        gateways.forEach(DurableGateway::close);
-        cluster.close();
-    }
-
+/** What holds on every database. */
+abstract class DurableGatewayContract extends StaleJournalContract {
     @Test
     void keyHasOneOutcomeAcrossRetriesAndRestarts() throws Exception {
         DurableGateway first = openActiveGateway("a");
@@ -81,12 +55,9 @@ abstract class DurableGatewayContract {
                 .hasCauseInstanceOf(KeyConflictException.class);
         assertRefused(second.find("K"), ErrorCode.NOT_FOUND);
         assertRefused(second.find(".."), ErrorCode.MALFORMED);
-        // An equal payload under another key is another payment, and an intact journal needs no fence.
-        assertThat(waitForOutcome(second.submit("other", createPayload(0)))
-                        .receipt()
-                        .leaf()
-                        .position())
-                .isEqualTo(1);
+        // An equal payload under another key is another payment.
+        waitForOutcome(second.submit("other", createPayload(0)));
+        assertThat(listOrderedPayloads()).containsExactly(createPayload(0), createPayload(0));
     }
 
     @Test
@@ -102,7 +73,9 @@ abstract class DurableGatewayContract {
         assertRefused(interrupted.outcome(), ErrorCode.UNAVAILABLE);
 
         // An envelope of the first instance must not arrive after the censorship.
-        DurableGateway second = openActiveGateway("a");
+        startTimeout = Duration.ZERO;
+        DurableGateway second = openGateway(getJournal("a"), 0);
+        waitUntil(() -> second.getStatus().gateway() != null);
         setBehavior(Behavior.HONEST);
         assertThat(waitForOutcome(second.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
         assertThat(waitForOutcome(second.submit("k1", createPayload(1))).status())
@@ -116,8 +89,7 @@ abstract class DurableGatewayContract {
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
         waitForResult(first.submit("k", createPayload(0), deadline));
-        first.close();
-        setBehavior(Behavior.HONEST);
+        endCensorship(first);
 
         for (int startIndex = 0; startIndex < 2; startIndex++) {
             DurableGateway gateway = openActiveGateway("a");
@@ -132,11 +104,7 @@ abstract class DurableGatewayContract {
     @Test
     void commitWithAnUnknownResultOrdersOnce() throws Exception {
         FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
-        JournalSettings journal = getJournal("a");
-        DurableGateway gateway = openGateway(
-                new JournalSettings(
-                        id -> new FaultyDatabase(journal.opener.openDatabase(id), faults), journal.keyRetention),
-                0);
+        DurableGateway gateway = openGateway(addFaults(getJournal("a"), faults), 0);
         for (FaultyDatabase.CommitFault fault : FaultyDatabase.CommitFault.values()) {
             waitForPhase(gateway, Phase.ACTIVE);
             int index = fault == FaultyDatabase.CommitFault.ROLLED_BACK ? 0 : 1;
@@ -146,8 +114,8 @@ abstract class DurableGatewayContract {
         waitForPhase(gateway, Phase.ACTIVE);
 
         assertRefused(gateway.find("k0"), ErrorCode.NOT_FOUND);
-        assertThat(waitForOutcome(gateway.find("k1")).receipt().leaf().position())
-                .isZero();
+        assertThat(waitForOutcome(gateway.find("k1")).status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(listOrderedPayloads()).containsExactly(createPayload(1));
         payKeys(gateway, 0, 2);
         assertOrderedOnce(2);
     }
@@ -157,10 +125,14 @@ abstract class DurableGatewayContract {
         openActiveGateway("a").close();
         JournalSettings journal = getJournal("a");
         try (Database database = journal.opener.openDatabase(Digest.ZERO)) {
-            Journal displaced = createContext(journal, 0).openJournal(database);
+            Journal displaced =
+                    createContext(journal, cluster.getGatewayCredentials(0)).openJournal(database, false, () -> {});
             openActiveGateway("a");
-            displaced.addPendingRows(
-                    List.of(new PendingRow(new KeyBinding("k", 0, Digest.ZERO, null), createPayload(0), false)));
+            displaced.addPendingRows(List.of(new PendingRow(
+                    new KeyBinding("k", 0, Digest.ZERO, null),
+                    createPayload(0),
+                    false,
+                    PendingRow.CancelRequest.NONE)));
             assertThatThrownBy(displaced::commitChanges).hasMessageContaining("another instance has taken the journal");
         }
     }
@@ -187,17 +159,17 @@ abstract class DurableGatewayContract {
         copyJournal("a", "backup");
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, MAX_PENDING_SPAN);
+        List<DurableSubmission> lost = submitKeys(first, 0, MAX_PENDING_SPAN);
         assertRefused(first.submit("excess", createPayload(99)), ErrorCode.OVERLOADED);
         assertRefused(first.find("excess"), ErrorCode.NOT_FOUND);
-        first.close();
-        setBehavior(Behavior.HONEST);
+        endCensorship(first);
 
         DurableGateway second = openActiveGateway("backup");
         int lastIndex = MAX_PENDING_SPAN - 1;
         payKeys(second, lastIndex, 1);
         // The same bytes as the envelope that a validator could still hold.
-        FakeCluster.waitForOutcome(cluster.openGateway(0).submit(lastIndex, createPayload(lastIndex)));
+        FakeCluster.waitForOutcome(
+                cluster.openGateway(0).submit(lost.get(lastIndex).sequence(), createPayload(lastIndex)));
         assertThat(listOrderedPayloads()).containsOnlyOnce(createPayload(lastIndex));
         payKeys(second, 0, MAX_PENDING_SPAN);
         assertOrderedOnce(MAX_PENDING_SPAN);
@@ -221,13 +193,13 @@ abstract class DurableGatewayContract {
     void keyWhoseSequenceWasTakenIsForgottenAndNotReportedAsDecided() throws Exception {
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, 2);
-        waitUntil(() -> cluster.getValidator(0).getEnvelopeCount() >= 2);
-        first.close();
-        setBehavior(Behavior.HONEST);
+        int envelopeCount = countEnvelopes();
+        long sequence = submitKeys(first, 0, 2).get(0).sequence();
+        waitUntil(() -> countEnvelopes() >= envelopeCount + 2);
+        endCensorship(first);
         Gateway other = cluster.openGateway(0);
-        FakeCluster.waitForOutcome(other.submit(0, createPayload(1)));
-        FakeCluster.waitForOutcome(other.cancel(1));
+        FakeCluster.waitForOutcome(other.submit(sequence, createPayload(1)));
+        FakeCluster.waitForOutcome(other.cancel(sequence + 1));
 
         DurableGateway second = openActiveGateway("a");
         assertRefused(second.find("k0"), ErrorCode.NOT_FOUND);
@@ -241,8 +213,9 @@ abstract class DurableGatewayContract {
         DurableGateway first = openActiveGateway("a");
         payKeys(first, 0, 1);
         cluster.setLatencyMillis(TimeUnit.HOURS.toMillis(1));
+        int envelopeCount = countEnvelopes();
         submitKeys(first, 1, 1);
-        waitUntil(() -> cluster.getValidator(0).getEnvelopeCount() >= 2);
+        waitUntil(() -> countEnvelopes() > envelopeCount);
         first.close();
         cluster.setLatencyMillis(0);
         Receipt revocation = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
@@ -277,76 +250,172 @@ abstract class DurableGatewayContract {
                         + cluster.getGatewayCredentials(0).getClientId().toHex());
     }
 
-    DurableGateway openGateway(JournalSettings journal, int gatewayIndex) {
-        DurableGateway gateway = new DurableGateway(createContext(journal, gatewayIndex));
-        gateways.add(gateway);
-        return gateway;
+    @Test
+    void knownKeyIsAnsweredWhateverThePayloadLimit() throws Exception {
+        Bytes large = Bytes.wrap(new byte[200]);
+        committees.maxPayloadBytes = 100;
+        DurableGateway gateway = openActiveGateway("a");
+        assertRefused(gateway.submit("large", large), ErrorCode.MALFORMED);
+        committees.isCurrent = false;
+        assertRefused(gateway.submit("large", large), ErrorCode.UNAVAILABLE);
+        committees.maxPayloadBytes = 200;
+        Outcome outcome = waitForOutcome(gateway.submit("large", large));
+
+        committees.maxPayloadBytes = 100;
+        assertThat(waitForOutcome(gateway.submit("large", large))).isEqualTo(outcome);
+        assertThatThrownBy(() -> waitForResult(gateway.submit("large", Bytes.wrap(new byte[300]))))
+                .hasCauseInstanceOf(KeyConflictException.class);
+        gateway.close();
+        assertThat(waitForOutcome(openActiveGateway("empty").submit("large", large)))
+                .isEqualTo(outcome);
     }
 
-    DurableGateway openActiveGateway(String journalName) throws Exception {
-        DurableGateway gateway = openGateway(getJournal(journalName), 0);
+    @Test
+    void pendingKeyAboveALoweredPayloadLimitIsCancelled() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        waitForResult(first.submit("large", Bytes.wrap(new byte[200])));
+        endCensorship(first);
+        committees.maxPayloadBytes = 100;
+
+        assertThat(waitForOutcome(openActiveGateway("a").find("large")).status())
+                .isEqualTo(Outcome.Status.CANCELLED);
+    }
+
+    @Test
+    void deadlineIsNeverAcceptedInProtocolVersion1() throws Exception {
+        committees.protocolVersion = Committee.FIRST_PROTOCOL_VERSION;
+        DurableGateway gateway = openActiveGateway("a");
+        committees.isActivationExpected = true;
+        assertRefused(gateway.submit("k0", createPayload(0), Instant.now()), ErrorCode.MALFORMED);
+        assertRefused(gateway.find("k0"), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void oneBatchStaysWithinTheInFlightLimit() throws Exception {
+        gatewaySettings = gatewaySettings.withMaxInFlightInstructions(3);
+        FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
+        DurableGateway gateway = openGateway(addFaults(getJournal("a"), faults), 0);
+        setBehavior(Behavior.CENSOR);
+        faults.resumeSignal = new CountDownLatch(1);
+        List<CompletableFuture<Boolean>> replies = IntStream.range(0, 20)
+                .mapToObj(index ->
+                        gateway.submit("k" + index, createPayload(index)).handle((result, failure) -> failure == null))
+                .toList();
+        faults.resumeSignal.countDown();
+
+        assertThat(replies).filteredOn(GatewayFixture::waitForResult).hasSize(3);
+    }
+
+    @Test
+    void discoveryIsRepeatedAfterItsTimeout() throws Exception {
+        startTimeout = Duration.ZERO;
+        discoveryTimeout = Duration.ofSeconds(2);
+        setBehavior(Behavior.SILENT);
+        DurableGateway gateway = openGateway(getJournal("a"), 0);
+        waitUntil(() -> gateway.getStatus().detail().contains("last_error="));
+        setBehavior(Behavior.HONEST);
+
         waitForPhase(gateway, Phase.ACTIVE);
-        return gateway;
+        payKeys(gateway, 0, 1);
     }
 
-    /** The order holds each of the first payloadCount payloads once, and no other. */
-    void assertOrderedOnce(int payloadCount) {
-        assertThat(listOrderedPayloads())
-                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, payloadCount)
-                        .mapToObj(FakeCluster::createPayload)
-                        .toList());
-    }
-
-    static void waitForPhase(DurableGateway gateway, Phase phase) {
-        waitUntil(() -> gateway.getStatus().phase() == phase);
-    }
-
-    static void payKeys(DurableGateway gateway, int firstIndex, int count) {
-        assertThat(submitKeys(gateway, firstIndex, count))
-                .allSatisfy(submission ->
-                        assertThat(waitForResult(submission.outcome()).status()).isEqualTo(Outcome.Status.FINAL));
-    }
-
-    static void assertRefused(CompletableFuture<?> reply, ErrorCode expectedCode) {
-        assertThatThrownBy(() -> waitForResult(reply))
+    @Test
+    void keyThatIsNotEnrolledFailsTheStart() {
+        assertThatThrownBy(() -> openGateway(getJournal("a"), createUnknownCredentials()))
                 .isInstanceOfSatisfying(
                         ClientException.class,
-                        error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_ENROLLED));
     }
 
-    private SessionContext createContext(JournalSettings journal, int gatewayIndex) {
-        return new SessionContext(
-                cluster.getContext(),
-                cluster.getGatewayCredentials(gatewayIndex),
-                GatewaySettings.DEFAULTS,
-                journal,
-                MAX_PENDING_SPAN,
-                () -> {});
+    @Test
+    void keyThatWasRevokedBeforeItsEnrolmentAnswersRevoked() throws Exception {
+        Credentials credentials = createUnknownCredentials();
+        Receipt revocation = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
+                .revokeClient(credentials.getCaller().toIdentity(), FakeCluster.TIMEOUT);
+
+        assertThat(waitForOutcome(openGateway(getJournal("a"), credentials).submit("k0", createPayload(0))))
+                .isEqualTo(new Outcome(Outcome.Status.REVOKED, revocation));
     }
 
-    private List<Bytes> listOrderedPayloads() {
-        return cluster.getLedger().getEntries().stream()
-                .filter(entry -> entry.kind() == EntryKind.INSTRUCTION)
-                .map(Entry::payload)
+    @Test
+    void prunedReceiptCostsOnlyItsOwnKey() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payKeys(first, 0, 1);
+        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(first, 1, 2).get(1).sequence();
+        endCensorship(first);
+        Gateway validator = cluster.openGateway(0);
+        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(2)));
+        validator.close();
+        pruneHistory();
+
+        DurableGateway second = openActiveGateway("a");
+        assertRefused(second.submit("k2", createPayload(2)), ErrorCode.PRUNED);
+        payKeys(second, 0, 2);
+        payKeys(second, 3, 1);
+        assertOrderedOnce(4);
+    }
+
+    @Test
+    void drainRecordsThePendingOutcomes() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        submitKeys(first, 0, 10);
+        first.drain(FakeCluster.TIMEOUT);
+        assertRefused(first.find("k0"), ErrorCode.UNAVAILABLE);
+        first.close();
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, 10);
+        assertOrderedOnce(10);
+    }
+
+    @Test
+    void instanceWhoseDatabaseBlocksIsNotActive() throws Exception {
+        journalTimeout = Duration.ofSeconds(2);
+        FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
+        DurableGateway gateway = openGateway(addFaults(getJournal("a"), faults), 0);
+        faults.heartbeatSignal = new CountDownLatch(1);
+        try {
+            waitForPhase(gateway, Phase.CONNECTING);
+            assertThat(gateway.find("k0")).isCompletedExceptionally();
+        } finally {
+            faults.heartbeatSignal.countDown();
+        }
+        waitForPhase(gateway, Phase.ACTIVE);
+    }
+
+    @Test
+    void heartbeatContinuesWhileLargePayloadsAreWrittenAndRead() throws Exception {
+        FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
+        JournalSettings settings = addFaults(getJournal("a"), faults);
+        List<PendingRow> rows = IntStream.range(0, 128)
+                .mapToObj(index -> new PendingRow(
+                        new KeyBinding("k" + index, index, Digest.ZERO, null),
+                        Bytes.wrap(new byte[32 << 10]),
+                        false,
+                        PendingRow.CancelRequest.NONE))
                 .toList();
+        try (Database database = settings.opener.openDatabase(Digest.ZERO)) {
+            assertThat(database.tryLock()).isTrue();
+            Journal journal =
+                    createContext(settings, cluster.getGatewayCredentials(0)).openJournal(database, true, () -> {});
+            faults.heartbeatCount.set(0);
+            journal.addPendingRows(rows);
+            assertThat(faults.heartbeatCount.getAndSet(0)).isGreaterThanOrEqualTo(16);
+            assertThat(journal.readPendingRows()).isEqualTo(rows);
+            assertThat(faults.heartbeatCount.get()).isGreaterThanOrEqualTo(16);
+        }
     }
 
-    private void setBehavior(Behavior behavior) {
-        cluster.getValidators().forEach(validator -> validator.setBehavior(behavior));
+    private int countEnvelopes() {
+        return cluster.getValidators().stream()
+                .mapToInt(FakeValidator::getEnvelopeCount)
+                .sum();
     }
 
-    private static List<DurableSubmission> submitKeys(DurableGateway gateway, int firstIndex, int count) {
-        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(firstIndex, firstIndex + count)
-                .mapToObj(index -> gateway.submit("k" + index, createPayload(index)))
-                .toList();
-        return replies.stream().map(DurableGatewayContract::waitForResult).toList();
-    }
-
-    private static Outcome waitForOutcome(CompletableFuture<DurableSubmission> reply) {
-        return waitForResult(waitForResult(reply).outcome());
-    }
-
-    private static <T> T waitForResult(CompletableFuture<T> future) {
-        return ClientException.joinCall(future.orTimeout(FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+    private static Credentials createUnknownCredentials() {
+        return Credentials.create(CallerRole.GATEWAY, 0, new byte[32]);
     }
 }

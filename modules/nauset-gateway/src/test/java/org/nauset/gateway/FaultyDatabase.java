@@ -1,12 +1,14 @@
 package org.nauset.gateway;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.nauset.gateway.internal.journal.Database;
 
@@ -21,6 +23,10 @@ final class FaultyDatabase implements Database {
     static final class Faults {
         final AtomicReference<CommitFault> nextInsertFault = new AtomicReference<>();
         volatile CountDownLatch resumeSignal = new CountDownLatch(0);
+        /** Suspends every statement. */
+        volatile CountDownLatch heartbeatSignal = new CountDownLatch(0);
+
+        final AtomicInteger heartbeatCount = new AtomicInteger();
     }
 
     private final Database database;
@@ -58,8 +64,15 @@ final class FaultyDatabase implements Database {
     }
 
     @Override
-    public String readStorageId() throws SQLException {
-        return database.readStorageId();
+    public String getDurabilityCondition() {
+        return database.getDurabilityCondition();
+    }
+
+    @Override
+    public void sendHeartbeat() throws SQLException {
+        Uninterruptibles.awaitUninterruptibly(faults.heartbeatSignal);
+        faults.heartbeatCount.incrementAndGet();
+        database.sendHeartbeat();
     }
 
     @Override

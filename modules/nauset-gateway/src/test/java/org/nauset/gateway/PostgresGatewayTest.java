@@ -1,17 +1,21 @@
 package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -23,6 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.journal.Database;
+import org.nauset.gateway.internal.journal.Journal;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** Needs the PostgreSQL server programs. Each journal is a database. */
@@ -30,6 +37,7 @@ class PostgresGatewayTest extends DurableGatewayContract {
     private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
     private static Process server;
     private static int port;
+    private static Path dataDirectory;
 
     private final Map<String, String> databasesByName = new HashMap<>();
 
@@ -38,9 +46,9 @@ class PostgresGatewayTest extends DurableGatewayContract {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = socket.getLocalPort();
         }
+        dataDirectory = directory.resolve("data");
         Path logFile = directory.resolve("log");
-        server = new ProcessBuilder(
-                        "../../scripts/run-postgres", directory.resolve("data").toString(), String.valueOf(port))
+        server = new ProcessBuilder("../../scripts/run-postgres", dataDirectory.toString(), String.valueOf(port))
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
@@ -63,32 +71,106 @@ class PostgresGatewayTest extends DurableGatewayContract {
         return JournalSettings.createForPostgres(formatUrl(databasesByName.get(name)));
     }
 
-    /** Creates the table again, as restoring a dump does. checks/gateway/exactly_once.py promotes a replica. */
     @Override
     void copyJournal(String sourceName, String targetName) throws SQLException {
         createDatabase(targetName, databasesByName.get(sourceName));
-        executeSql(databasesByName.get(targetName), """
-                ALTER TABLE nauset_gateway RENAME TO dump;
-                CREATE TABLE nauset_gateway (LIKE dump INCLUDING ALL);
-                INSERT INTO nauset_gateway SELECT * FROM dump
-                """);
+    }
+
+    @Override
+    void executeBackup(String sourceName, String targetName) throws Exception {
+        createDatabase(targetName, "template0");
+        String options = " -h 127.0.0.1 -p " + port + " -U nauset ";
+        runCommand(
+                "bash",
+                "-o",
+                "pipefail",
+                "-c",
+                "pg_dump" + options + databasesByName.get(sourceName) + " | psql -Xq -v ON_ERROR_STOP=1" + options
+                        + databasesByName.get(targetName));
+    }
+
+    @Override
+    String getFormat1DumpName() {
+        return "format-1-postgres.sql";
+    }
+
+    @Test
+    void commitFollowsTheServersSynchronousCommitUnlessItIsOff() throws Exception {
+        JournalSettings settings = getJournal("a");
+        try (Database database = settings.opener.openDatabase(Digest.ZERO)) {
+            assertThat(database.tryLock()).isTrue();
+            Journal journal =
+                    createContext(settings, cluster.getGatewayCredentials(0)).openJournal(database, true, () -> {});
+            executeSql("a", """
+                    CREATE TABLE commits (setting TEXT);
+                    CREATE FUNCTION record_commit() RETURNS trigger LANGUAGE plpgsql AS
+                      'BEGIN DELETE FROM commits; INSERT INTO commits SELECT current_setting(''synchronous_commit''); RETURN NULL; END';
+                    CREATE CONSTRAINT TRIGGER record_commit AFTER UPDATE ON nauset_gateway INITIALLY DEFERRED
+                      FOR EACH ROW EXECUTE FUNCTION record_commit()
+                    """);
+            for (String setting : List.of("local", "off", "remote_apply", "on")) {
+                executeSql("a", "ALTER SYSTEM SET synchronous_commit = " + setting);
+                queryValue(database, "SELECT pg_reload_conf()");
+                FakeCluster.waitUntil(
+                        () -> queryValue(database, "SHOW synchronous_commit").equals(setting));
+                journal.extendFence(1);
+                journal.commitChanges();
+                assertThat(queryValue(database, "SELECT setting FROM commits")).isEqualTo(setting.replace("off", "on"));
+            }
+        }
+    }
+
+    @Test
+    void passwordFileAppliesToEachOfSeveralHosts(@TempDir Path directory) throws Exception {
+        executeOnServer("CREATE ROLE guarded LOGIN PASSWORD 'secret'");
+        Path rulesFile = dataDirectory.resolve("pg_hba.conf");
+        Files.writeString(rulesFile, "host all guarded 127.0.0.1/32 scram-sha-256\n" + Files.readString(rulesFile));
+        executeOnServer("SELECT pg_reload_conf()");
+        String host = "127.0.0.1:" + port;
+        JournalSettings settings =
+                JournalSettings.createForPostgres("jdbc:postgresql://" + host + "," + host + "/postgres?user=guarded");
+        FakeCluster.waitUntil(() ->
+                catchThrowable(() -> settings.opener.openDatabase(Digest.ZERO).close()) != null);
+
+        Path passwordFile = Files.writeString(directory.resolve("pgpass"), host + ":postgres:guarded:secret\n");
+        System.setProperty("org.postgresql.pgpassfile", passwordFile.toString());
+        try (Database database = settings.opener.openDatabase(Digest.ZERO)) {
+            assertThat(queryValue(database, "SELECT current_user")).isEqualTo("guarded");
+        } finally {
+            System.clearProperty("org.postgresql.pgpassfile");
+        }
+    }
+
+    @Test
+    void standbyReplacesAnInstanceWhoseServerProcessIsFrozen() throws Exception {
+        openActiveGateway("a").close();
+        try (Database holder = getJournal("a")
+                .opener
+                .openDatabase(cluster.getGatewayCredentials(0).getClientId())) {
+            FakeCluster.waitUntil(() -> tryLock(holder));
+            String processId = queryValue(holder, "SELECT pg_backend_pid()");
+            runCommand("bash", "-c", "kill -STOP " + processId);
+            try {
+                payKeys(openActiveGateway("a"), 0, 1);
+            } finally {
+                runCommand("bash", "-c", "kill -CONT " + processId);
+            }
+        }
     }
 
     @Test
     void standbyReplacesAnInstanceThatFreezesInsideATransaction() throws Exception {
         FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
         JournalSettings journal = getJournal("a");
-        DurableGateway former = openGateway(
-                new JournalSettings(
-                        id -> new FaultyDatabase(journal.opener.openDatabase(id), faults), journal.keyRetention),
-                0);
+        executeOnServer("ALTER DATABASE " + databasesByName.get("a") + " SET track_activities = off");
+        DurableGateway former = openGateway(addFaults(journal, faults), 0);
         waitForPhase(former, Phase.ACTIVE);
         DurableGateway standby = openGateway(journal, 0);
         assertThat(standby.getStatus().phase()).isEqualTo(Phase.STANDBY);
         assertRefused(standby.find("k0"), ErrorCode.UNAVAILABLE);
 
         faults.resumeSignal = new CountDownLatch(1);
-        CompletableFuture<DurableSubmission> frozenReply = former.submit("k1", FakeCluster.createPayload(1));
+        CompletableFuture<DurableSubmission> frozenReply = former.submit("k1", createPayload(1));
         try {
             waitForPhase(standby, Phase.ACTIVE);
             payKeys(standby, 0, 2);
@@ -106,20 +188,44 @@ class PostgresGatewayTest extends DurableGatewayContract {
 
     private void createDatabase(String name, String template) throws SQLException {
         databasesByName.put(name, "journal" + DATABASE_COUNT.incrementAndGet());
-        executeSql("postgres", "CREATE DATABASE " + databasesByName.get(name) + " TEMPLATE " + template);
+        executeOnServer("CREATE DATABASE " + databasesByName.get(name) + " TEMPLATE " + template);
     }
 
     private static boolean isAcceptingConnections() {
         try {
-            executeSql("postgres", "SELECT 1");
+            executeOnServer("SELECT 1");
             return true;
         } catch (SQLException exception) {
             return false;
         }
     }
 
-    private static void executeSql(String database, String sql) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(formatUrl(database));
+    private static boolean tryLock(Database database) {
+        try {
+            return database.tryLock();
+        } catch (SQLException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+
+    private static String queryValue(Database database, String sql) {
+        try (Statement statement = database.getConnection().createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            rows.next();
+            return rows.getString(1);
+        } catch (SQLException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+
+    private static void runCommand(String... command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    private static void executeOnServer(String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(formatUrl("postgres"));
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }

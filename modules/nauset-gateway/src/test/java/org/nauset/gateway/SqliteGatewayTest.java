@@ -24,14 +24,25 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
     @Override
     void copyJournal(String sourceName, String targetName) throws IOException {
-        Files.copy(directory.resolve(sourceName), directory.resolve(targetName));
+        Files.write(directory.resolve(targetName), Files.readAllBytes(directory.resolve(sourceName)));
+    }
+
+    /** The documented command. */
+    @Override
+    void executeBackup(String sourceName, String targetName) throws Exception {
+        executeSql(sourceName, "VACUUM INTO '" + directory.resolve(targetName) + "'");
+    }
+
+    @Override
+    String getFormat1DumpName() {
+        return "format-1-sqlite.sql";
     }
 
     @Test
     void deadlineIsRefusedInProtocolVersion1() {
         try (DurableGateway gateway = DurableGateway.open(
                 cluster.getContext(), cluster.getGatewayCredentials(0), GatewaySettings.DEFAULTS, getJournal("a"))) {
-            FakeCluster.waitUntil(() -> gateway.submit("k", FakeCluster.createPayload(0), Instant.now())
+            FakeCluster.waitUntil(() -> gateway.submit("k", createPayload(0), Instant.now())
                     .handle((submission, failure) ->
                             failure.getMessage().contains("a deadline needs protocol_version=2"))
                     .join());
@@ -40,11 +51,25 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @Test
-    void journalWithItsInodeButANewLockFileIsFenced() throws Exception {
-        openActiveGateway("a").close();
-        Files.delete(directory.resolve("a.lock"));
+    void rejectedSecondInstanceLeavesTheLockWithTheFirst() throws Exception {
         openActiveGateway("a");
-        assertThat(cluster.getLedger().getEntries()).hasSize(MAX_PENDING_SPAN);
+        assertThatThrownBy(() -> openActiveGateway("a")).hasMessageContaining("another gateway is using");
+
+        Path program = Files.writeString(directory.resolve("Probe.java"), """
+                import java.nio.file.*;
+                class Probe {
+                    public static void main(String[] arguments) throws Exception {
+                        var channel = java.nio.channels.FileChannel.open(Path.of(arguments[0]), StandardOpenOption.WRITE);
+                        System.out.print(channel.tryLock() == null ? "held" : "free");
+                    }
+                }
+                """);
+        Process probe = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        program.toString(),
+                        directory.resolve("a.lock").toString())
+                .start();
+        assertThat(probe.getInputStream()).hasContent("held");
     }
 
     @Test

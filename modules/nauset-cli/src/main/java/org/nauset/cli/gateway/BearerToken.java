@@ -2,6 +2,7 @@ package org.nauset.cli.gateway;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,12 +31,7 @@ final class BearerToken {
                 stateDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Path file = stateDirectory.resolve("token");
         if (Files.notExists(file)) {
-            byte[] secret = new byte[SECRET_BYTES];
-            new SecureRandom().nextBytes(secret);
-            // A temporary file has mode 0600, and the rename keeps a crash from leaving an empty token.
-            Path temporaryFile = Files.createTempFile(stateDirectory, ".token", "");
-            DurableFiles.moveFile(
-                    Files.writeString(temporaryFile, HexFormat.of().formatHex(secret)), file);
+            createFile(stateDirectory, file);
         }
         TextFiles.findPermissionError(file).ifPresent(error -> {
             throw new ConfigException(file, error);
@@ -46,6 +42,24 @@ final class BearerToken {
                     file, "expected one line of at least 32 ASCII letters, digits or characters of ._~+/=-");
         }
         return new BearerToken(text);
+    }
+
+    /** A crash leaves no empty token, and of two concurrent starts the first wins, because a link replaces no file. */
+    static void createFile(Path stateDirectory, Path file) throws IOException {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        // A temporary file has mode 0600.
+        Path temporaryFile = Files.createTempFile(stateDirectory, ".token", "");
+        try {
+            DurableFiles.syncPath(
+                    Files.writeString(temporaryFile, HexFormat.of().formatHex(secret)));
+            Files.createLink(file, temporaryFile);
+        } catch (FileAlreadyExistsException exception) {
+            // The other instance's token is complete.
+        } finally {
+            Files.delete(temporaryFile);
+        }
+        DurableFiles.syncPath(stateDirectory);
     }
 
     boolean matchesHeader(@Nullable String authorization) {

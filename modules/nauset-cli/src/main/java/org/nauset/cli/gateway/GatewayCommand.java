@@ -20,6 +20,9 @@ import picocli.CommandLine.Option;
 /** {@code nauset gateway}. */
 @Command(name = "gateway", description = "Runs a durable gateway for applications that use HTTP.")
 public final class GatewayCommand {
+    /** After SIGTERM or SIGINT. A receipt that the journal lacks may be pruned before the next start. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
     static final class ServeOptions {
         @Mixin
         ConfigOption configOption;
@@ -91,6 +94,7 @@ public final class GatewayCommand {
             BearerToken token = BearerToken.readOrCreate(options.stateDirectory);
             try (DurableGateway gateway =
                     DurableGateway.open(context, credentials, GatewaySettings.fromConfig(config), journal)) {
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> gateway.drain(DRAIN_TIMEOUT), "nauset-drain"));
                 server.startServing(new GatewayHandler(gateway, token));
                 System.err.println("Listening on " + server.getUrl());
                 gateway.waitForTermination().get();

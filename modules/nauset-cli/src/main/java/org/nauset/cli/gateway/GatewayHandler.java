@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -68,7 +69,8 @@ final class GatewayHandler extends Handler.Abstract {
         if (reply.statusCode() == HttpStatus.METHOD_NOT_ALLOWED_405) {
             response.getHeaders().put(HttpHeader.ALLOW, String.join(", ", methods));
         }
-        sendReply(reply, response, callback);
+        // A client that sends its whole body before it reads would otherwise get a reset in place of a refusal.
+        sendReply(reply, response, Callback.from(() -> Content.Source.consumeAll(request, callback), callback::failed));
         return true;
     }
 

@@ -1,8 +1,13 @@
 package org.nauset.cli.gateway;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -109,8 +114,34 @@ final class GatewayServer implements AutoCloseable {
                 (JdkSslContext) SslContextBuilder.forServer(files.certificateFile.toFile(), files.keyFile.toFile())
                         .sslProvider(SslProvider.JDK)
                         .build();
+        checkHandshake(context, files);
         SslContextFactory.Server factory = new SslContextFactory.Server();
         factory.setSslContext(context.context());
         return factory;
+    }
+
+    /** Only a handshake shows whether the key belongs to the certificate. It runs in memory, so it needs no trust. */
+    private static void checkHandshake(SslContext serverContext, GatewayCommand.TlsFiles files) throws SSLException {
+        SslContext clientContext = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .build();
+        EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel client = new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
+        try {
+            while (!client.outboundMessages().isEmpty()) {
+                server.writeInbound(client.<Object>readOutbound());
+                while (!server.outboundMessages().isEmpty()) {
+                    client.writeInbound(server.<Object>readOutbound());
+                }
+            }
+        } catch (DecoderException exception) {
+            throw new CommandException(
+                    "tls_key=" + files.keyFile + " fails a handshake with tls_certificate=" + files.certificateFile,
+                    Objects.requireNonNullElse(exception.getCause(), exception));
+        } finally {
+            server.finishAndReleaseAll();
+            client.finishAndReleaseAll();
+        }
     }
 }

@@ -29,6 +29,8 @@ record HttpReply(int statusCode, String contentType, Bytes body) {
             case HttpStatus.UNAUTHORIZED_401 -> "unauthorized";
             case HttpStatus.NOT_FOUND_404 -> "not_found";
             case HttpStatus.CONFLICT_409 -> "conflict";
+            case HttpStatus.GONE_410 -> "pruned";
+            case HttpStatus.UNPROCESSABLE_ENTITY_422 -> "ambiguous";
             case HttpStatus.TOO_MANY_REQUESTS_429 -> "overloaded";
             default -> HttpStatus.isClientError(statusCode) ? "malformed" : "unavailable";
         };

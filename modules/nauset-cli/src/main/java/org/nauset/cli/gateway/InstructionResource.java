@@ -1,8 +1,6 @@
 package org.nauset.cli.gateway;
 
 import com.fasterxml.jackson.annotation.JsonRawValue;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -11,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.KeyConflictException;
@@ -34,8 +34,8 @@ final class InstructionResource {
     private static final int DEFAULT_WAIT_SECONDS = 5;
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int JOURNAL_TIMEOUT_SECONDS = 10;
-    /** A client that sends its whole body before it reads would get a reset in place of the 413. */
-    private static final long MAX_DISCARDED_BYTES = 1 << 30;
+    /** A body above the current limit may be that of a known key, so a few of them are kept for the lookup. */
+    private static final int MAX_OVERSIZED_BODY_COUNT = 64;
 
     record InstructionBody(
             String idempotencyKey,
@@ -47,6 +47,7 @@ final class InstructionResource {
 
     private final DurableGateway gateway;
     private final BearerToken token;
+    private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
 
     InstructionResource(DurableGateway gateway, BearerToken token) {
         this.gateway = gateway;
@@ -54,12 +55,13 @@ final class InstructionResource {
     }
 
     HttpReply answerRequest(Request request) throws InterruptedException {
-        try {
-            return executeRequest(request);
+        RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits);
+        try (body) {
+            return executeRequest(request, body);
         } catch (HttpRefusalException refusal) {
             return refusal.createReply();
         } catch (ExecutionException exception) {
-            return createFailureReply(Objects.requireNonNull(exception.getCause()));
+            return createFailureReply(Objects.requireNonNull(exception.getCause()), body.isOversized());
         } catch (TimeoutException exception) {
             return HttpReply.createError(
                     HttpStatus.SERVICE_UNAVAILABLE_503,
@@ -68,14 +70,14 @@ final class InstructionResource {
         }
     }
 
-    private HttpReply executeRequest(Request request)
+    private HttpReply executeRequest(Request request, RequestBody body)
             throws HttpRefusalException, ExecutionException, TimeoutException, InterruptedException {
         if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
             throw new HttpRefusalException(
                     HttpStatus.UNAUTHORIZED_401,
                     "expected the header Authorization: Bearer, with the content of the token file in the state directory");
         }
-        Bytes body = readBody(request);
+        Bytes payload = body.readPayload();
         String method = request.getMethod();
         String key = decodeKey(request);
         Fields parameters = readParameters(
@@ -83,7 +85,7 @@ final class InstructionResource {
         int waitSeconds =
                 parseWaitSeconds(parameters.getValue("wait_seconds"), method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
-            case "PUT" -> gateway.submit(key, body, parseDeadline(parameters.getValue("deadline")));
+            case "PUT" -> gateway.submit(key, payload, parseDeadline(parameters.getValue("deadline")));
             case "GET" -> gateway.find(key);
             case "DELETE" -> gateway.cancel(key);
             default ->
@@ -113,29 +115,6 @@ final class InstructionResource {
             // This releases the future, and does not affect the instruction.
             submission.outcome().completeExceptionally(exception);
             return null;
-        }
-    }
-
-    private Bytes readBody(Request request) throws HttpRefusalException {
-        int maxBytes = gateway.getMaxPayloadBytes();
-        try {
-            InputStream input = Request.asInputStream(request);
-            byte[] body = input.readNBytes(
-                    request.getLength() < 0 ? maxBytes : (int) Math.min(maxBytes, request.getLength()));
-            if (input.read() >= 0) {
-                var _ = input.skip(MAX_DISCARDED_BYTES);
-                throw new HttpRefusalException(
-                        HttpStatus.PAYLOAD_TOO_LARGE_413, "the body exceeds max_payload_bytes=" + maxBytes);
-            }
-            String encoding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
-            if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-                throw new HttpRefusalException(
-                        HttpStatus.UNSUPPORTED_MEDIA_TYPE_415, "Content-Encoding=" + encoding + "; expected none");
-            }
-            return Bytes.wrap(body);
-        } catch (IOException exception) {
-            throw new HttpRefusalException(
-                    HttpStatus.BAD_REQUEST_400, "the body is incomplete: " + exception.getMessage());
         }
     }
 
@@ -185,14 +164,18 @@ final class InstructionResource {
         }
     }
 
-    private static HttpReply createFailureReply(Throwable failure) {
+    private static HttpReply createFailureReply(Throwable failure, boolean isOversized) {
         return switch (failure) {
             case KeyConflictException conflict ->
                 HttpReply.createError(HttpStatus.CONFLICT_409, String.valueOf(conflict.getMessage()));
+            case AmbiguousKeyException ambiguity ->
+                HttpReply.createError(HttpStatus.UNPROCESSABLE_ENTITY_422, String.valueOf(ambiguity.getMessage()));
             case ClientException error ->
                 HttpReply.createError(
                         switch (error.getCode()) {
-                            case MALFORMED -> HttpStatus.BAD_REQUEST_400;
+                            case MALFORMED ->
+                                isOversized ? HttpStatus.PAYLOAD_TOO_LARGE_413 : HttpStatus.BAD_REQUEST_400;
+                            case PRUNED -> HttpStatus.GONE_410;
                             case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
                             case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
                             default -> HttpStatus.SERVICE_UNAVAILABLE_503;

@@ -1,6 +1,7 @@
 package org.nauset.cli.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jetty.server.Handler;
@@ -18,7 +21,10 @@ import org.eclipse.jetty.util.Callback;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.tls.TlsIdentity;
 
 class GatewayServerTest {
     private static final int MAX_CONNECTION_COUNT = 8;
@@ -56,6 +62,29 @@ class GatewayServerTest {
     @Test
     void namesTheCauseOfAnInvalidPath() throws IOException {
         assertThat(requestBody("/a%zz")).contains("malformed", "Bad Request: ");
+    }
+
+    @Test
+    void rejectsAKeyThatDoesNotMatchItsCertificate(@TempDir Path directory) throws IOException {
+        GatewayCommand.TlsFiles files = new GatewayCommand.TlsFiles();
+        files.certificateFile = directory.resolve("first.pem");
+        TlsIdentity.generate(SampleValues.CONTEXT, 0, SampleValues.GATEWAY_KEY).write(files.certificateFile);
+        files.keyFile = files.certificateFile;
+        new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), files, MAX_CONNECTION_COUNT).close();
+
+        files.keyFile = directory.resolve("second.pem");
+        TlsIdentity.generate(SampleValues.CONTEXT, 0, SampleValues.GATEWAY_KEY).write(files.keyFile);
+        assertThatThrownBy(() -> new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), files, MAX_CONNECTION_COUNT))
+                .hasMessageContaining("second.pem fails a handshake");
+    }
+
+    @Test
+    void secondOfTwoConcurrentFirstStartsKeepsTheToken(@TempDir Path directory) throws IOException {
+        BearerToken first = BearerToken.readOrCreate(directory);
+        BearerToken.createFile(directory, directory.resolve("token"));
+
+        assertThat(first.matchesHeader("Bearer " + Files.readString(directory.resolve("token"))))
+                .isTrue();
     }
 
     /** Like a connection pool, leaves the connection open unless the response closes it. */

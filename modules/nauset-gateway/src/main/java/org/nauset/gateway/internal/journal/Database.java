@@ -10,11 +10,14 @@ public interface Database extends AutoCloseable {
     /** The SQL type of a 64-bit primary key. */
     String getPrimaryKeyType();
 
+    /** A true SQL condition whose evaluation makes the commit of the current transaction durable. */
+    String getDurabilityCondition();
+
     /** Takes the journal's lock until the connection ends. Returns false while another instance holds it. */
     boolean tryLock() throws SQLException;
 
-    /** A value that differs in a copy of the journal, such as a promoted replica or a restored dump. */
-    String readStorageId() throws SQLException;
+    /** Shows the standbys that the lock's holder is making progress. It is called before every statement. */
+    void sendHeartbeat() throws SQLException;
 
     @Override
     void close() throws SQLException;

@@ -7,9 +7,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
@@ -22,76 +24,56 @@ import org.nauset.protocol.encoding.Digest;
  * The tables of one gateway key. Changes form one transaction until {@link #commitChanges}. After an SQLException the
  * journal must be opened again, because the result of a failed commit is unknown. For one thread.
  *
- * <p>An orphan is a final instruction whose idempotency key the journal has lost: an outcome row without a key.
+ * <p>An orphan is a receipt whose idempotency key the journal has lost: an outcome row without a key.
  */
 public final class Journal {
-    private static final int FORMAT_VERSION = 1;
     private static final long NO_DEADLINE = -1;
-
-    private static final String CREATE_GATEWAY_TABLE = """
-            CREATE TABLE IF NOT EXISTS nauset_gateway (
-              id INTEGER PRIMARY KEY, format_version INTEGER NOT NULL, owner TEXT NOT NULL, storage_id TEXT NOT NULL,
-              generation BIGINT NOT NULL, next_sequence BIGINT NOT NULL, next_ordinal BIGINT NOT NULL,
-              fence_end_sequence BIGINT NOT NULL, revocation BYTEA NOT NULL)
-            """;
-    private static final List<String> CREATE_INSTRUCTION_TABLES = List.of(
-            """
-            CREATE TABLE nauset_pending (
-              sequence $KEY PRIMARY KEY, idempotency_key TEXT NOT NULL, payload_digest BYTEA NOT NULL,
-              deadline_millis BIGINT NOT NULL, is_cancel_requested BOOLEAN NOT NULL, payload BYTEA NOT NULL)
-            """,
-            """
-            CREATE TABLE nauset_outcomes (
-              sequence $KEY PRIMARY KEY, idempotency_key TEXT UNIQUE, payload_digest BYTEA NOT NULL,
-              deadline_millis BIGINT NOT NULL, is_recovered BOOLEAN NOT NULL, decided_millis BIGINT NOT NULL,
-              receipt BYTEA NOT NULL)
-            """,
-            "CREATE INDEX nauset_outcomes_by_time ON nauset_outcomes (decided_millis)",
-            "CREATE INDEX nauset_orphans ON nauset_outcomes (payload_digest, idempotency_key) WHERE idempotency_key IS NULL");
     private static final String BINDING_COLUMNS = "sequence, idempotency_key, payload_digest, deadline_millis";
 
-    private final Connection connection;
+    private final Database database;
     private final StatementCache statements;
     private final JournalCounters counters = new JournalCounters();
-    private final String storageId;
     private long generation;
-    private boolean isCopy;
+    private long pendingCount;
+    private long outcomeCount;
     private boolean hasOrphans;
     private boolean hasChanges;
     private long savedOrdinal;
 
     /**
-     * Creates the tables if necessary, and starts a new generation, in which no earlier instance can commit.
+     * Starts a new generation, in which no earlier instance can commit, and checks that no outcome is missing.
      *
      * @param database must be locked
-     * @param owner names the cluster and the gateway
-     * @param firstOrdinal the ordinal of the key's first instruction
+     * @param mayCreate whether a database without the tables gets new ones
+     * @param progressHandler runs whenever the database has answered
      * @throws IllegalStateException if the journal has another owner or format
+     * @throws SQLException also if the journal is incomplete
      */
-    public Journal(Database database, String owner, long firstOrdinal) throws SQLException {
-        connection = database.getConnection();
+    public Journal(Database database, JournalOwner owner, boolean mayCreate, Runnable progressHandler)
+            throws SQLException {
+        this.database = database;
+        Connection connection = database.getConnection();
+        statements = new StatementCache(database, progressHandler);
+        JournalSchema schema = new JournalSchema(database, statements);
         connection.setAutoCommit(false);
-        statements = new StatementCache(connection);
-        statements.updateRows(CREATE_GATEWAY_TABLE);
-        storageId = database.readStorageId();
-        if (statements.updateRows("UPDATE nauset_gateway SET generation = generation + 1 WHERE id = 1") == 0) {
-            for (String sql : CREATE_INSTRUCTION_TABLES) {
-                statements.updateRows(sql.replace("$KEY", database.getPrimaryKeyType()));
+        if (!JournalSchema.hasTables(connection)) {
+            if (!mayCreate) {
+                throw new SQLException("the journal's tables have disappeared; restore them, or restart this"
+                        + " instance to begin with an empty journal");
             }
-            statements.updateRows(
-                    "INSERT INTO nauset_gateway VALUES (1, ?, ?, ?, 0, 0, ?, 0, ?)",
-                    FORMAT_VERSION,
-                    owner,
-                    storageId,
-                    firstOrdinal,
-                    new byte[0]);
+            schema.createTables(owner.name(), owner.firstOrdinal());
         }
-        String actualOwner = statements
-                .queryRows("SELECT * FROM nauset_gateway WHERE id = 1", this::loadGatewayRow)
-                .get(0);
-        if (!actualOwner.equals(owner)) {
-            throw new IllegalStateException("the journal belongs to " + actualOwner + "; expected " + owner);
+        schema.checkStructure();
+        // An SQLite transaction that has read cannot wait for another writer.
+        connection.commit();
+        statements.updateRows("UPDATE nauset_gateway SET generation = generation + 1 WHERE id = 1 AND "
+                + database.getDurabilityCondition());
+        if (readFormatVersion(owner) < JournalSchema.FORMAT_VERSION) {
+            schema.migrateTables(owner.maxPendingSpan());
         }
+        statements.queryRows("SELECT * FROM nauset_gateway WHERE id = 1", this::loadGatewayRow);
+        connection.commit();
+        checkRowCount("nauset_outcomes", schema.countOutcomes(), outcomeCount);
         hasOrphans = !statements
                 .queryRows("SELECT 1 FROM nauset_outcomes WHERE idempotency_key IS NULL LIMIT 1", row -> true)
                 .isEmpty();
@@ -102,26 +84,41 @@ public final class Journal {
         return counters;
     }
 
-    /** Whether the journal has been copied or restored, and not been fenced since. */
-    public boolean isCopy() {
-        return isCopy;
+    public boolean hasOrphans() {
+        return hasOrphans;
     }
 
-    public void extendFence(long endSequence) throws SQLException {
+    public void extendFence(long endSequence) {
         counters.fenceEndSequence = Math.max(counters.fenceEndSequence, endSequence);
         counters.nextSequence = Math.max(counters.nextSequence, endSequence);
-        if (isCopy) {
-            statements.updateRows("UPDATE nauset_gateway SET storage_id = ? WHERE id = 1", storageId);
-            isCopy = false;
-        }
         hasChanges = true;
     }
 
-    /** In sequence order. */
+    /**
+     * In sequence order.
+     *
+     * @throws SQLException also if a row is missing
+     */
     public List<PendingRow> readPendingRows() throws SQLException {
-        return statements.queryRows(
-                "SELECT " + BINDING_COLUMNS + ", payload, is_cancel_requested FROM nauset_pending ORDER BY sequence",
-                row -> new PendingRow(readBinding(row), Bytes.wrap(row.getBytes(5)), row.getBoolean(6)));
+        List<long[]> sizes =
+                statements.queryRows("SELECT sequence, length(payload) FROM nauset_pending ORDER BY sequence", row ->
+                        new long[] {row.getLong(1), row.getLong(2)});
+        List<PendingRow> rows = new ArrayList<>();
+        for (int index = 0; index < sizes.size(); ) {
+            long firstSequence = sizes.get(index)[0];
+            for (long pageBytes = 0; index < sizes.size() && pageBytes < StatementCache.MAX_ROUND_TRIP_BYTES; index++) {
+                pageBytes += StatementCache.ROW_OVERHEAD_BYTES + sizes.get(index)[1];
+            }
+            rows.addAll(statements.queryRows(
+                    "SELECT " + BINDING_COLUMNS
+                            + ", payload, has_open_key_tag, is_cancel_requested, is_cancellation_tagged"
+                            + " FROM nauset_pending WHERE sequence BETWEEN ? AND ? ORDER BY sequence",
+                    Journal::readPendingRow,
+                    firstSequence,
+                    sizes.get(index - 1)[0]));
+        }
+        checkRowCount("nauset_pending", rows.size(), pendingCount);
+        return rows;
     }
 
     public List<OutcomeRow> findOutcomes(List<String> keys) throws SQLException {
@@ -133,58 +130,83 @@ public final class Journal {
 
     /** Returns those of payloadDigests that an orphan has. */
     public Set<Digest> findOrphanDigests(List<Digest> payloadDigests) throws SQLException {
-        if (!hasOrphans) {
-            return Set.of();
-        }
         return Set.copyOf(statements.queryRowsIn(
                 "SELECT DISTINCT payload_digest FROM nauset_outcomes WHERE idempotency_key IS NULL AND payload_digest",
                 row -> Digest.decode(Bytes.wrap(row.getBytes(1))),
                 payloadDigests.stream().map(Journal::encodeDigest).toList()));
     }
 
-    /** Gives key to one orphan with payloadDigest. Returns null if there is none. */
-    public @Nullable OutcomeRow claimOrphan(String key, Digest payloadDigest) throws SQLException {
-        hasChanges = true;
-        List<OutcomeRow> rows = statements.queryRows(
-                "UPDATE nauset_outcomes SET idempotency_key = ? WHERE sequence ="
-                        + " (SELECT sequence FROM nauset_outcomes WHERE idempotency_key IS NULL AND payload_digest = ? LIMIT 1)"
-                        + " RETURNING " + BINDING_COLUMNS + ", receipt, is_recovered",
-                Journal::readOutcome,
-                key,
+    /** The sequence numbers of the orphans with payloadDigest, highest first. */
+    public List<Long> listOrphanSequences(Digest payloadDigest) throws SQLException {
+        return statements.queryRows(
+                "SELECT sequence FROM nauset_outcomes WHERE idempotency_key IS NULL AND payload_digest = ?"
+                        + " ORDER BY sequence DESC",
+                row -> row.getLong(1),
                 encodeDigest(payloadDigest));
-        updateBatch(
-                "UPDATE nauset_outcomes SET decided_millis = ? WHERE sequence = ?",
-                rows,
-                row -> List.of(computeDecidedMillis(row), row.binding().sequence()));
-        return rows.isEmpty() ? null : rows.get(0);
     }
 
+    public @Nullable Receipt findOrphan(long sequence) throws SQLException {
+        List<Receipt> receipts = statements.queryRows(
+                "SELECT receipt FROM nauset_outcomes WHERE sequence = ? AND idempotency_key IS NULL",
+                row -> decodeReceipt(row.getBytes(1)),
+                sequence);
+        return receipts.isEmpty() ? null : receipts.get(0);
+    }
+
+    /** Gives the orphan with the row's sequence number the row's key and payload. */
+    public void claimOrphan(OutcomeRow row) throws SQLException {
+        hasChanges = true;
+        statements.updateRows(
+                "UPDATE nauset_outcomes SET idempotency_key = ?, payload_digest = ?, decided_millis = ? WHERE sequence = ?",
+                row.binding().key(),
+                encodeDigest(row.binding().payloadDigest()),
+                computeDecidedMillis(row.receipt()),
+                row.binding().sequence());
+    }
+
+    /** A new row has no cancellation. */
     public void addPendingRows(List<PendingRow> rows) throws SQLException {
+        pendingCount += rows.size();
         updateBatch(
-                "INSERT INTO nauset_pending VALUES (?, ?, ?, ?, ?, ?)",
+                "INSERT INTO nauset_pending VALUES (?, ?, ?, ?, FALSE, ?, ?, FALSE)",
                 rows,
-                row -> listParameters(
-                        row.binding(), row.isCancelRequested(), row.payload().toByteArray()));
+                row -> listParameters(row.binding(), row.payload().toByteArray(), row.hasOpenKeyTag()));
     }
 
-    public void addCancelRequests(List<Long> sequences) throws SQLException {
-        updateBatch("UPDATE nauset_pending SET is_cancel_requested = TRUE WHERE sequence = ?", sequences, List::of);
+    /** Saves the tag and cancellation state of each row. */
+    public void updatePendingRows(List<PendingRow> rows) throws SQLException {
+        updateBatch(
+                "UPDATE nauset_pending SET has_open_key_tag = ?, is_cancel_requested = ?, is_cancellation_tagged = ?"
+                        + " WHERE sequence = ?",
+                rows,
+                row -> List.of(
+                        row.hasOpenKeyTag(),
+                        row.cancelRequest() != CancelRequest.NONE,
+                        row.cancelRequest() == CancelRequest.TAGGED,
+                        row.binding().sequence()));
     }
 
     public void removePendingRows(List<Long> sequences) throws SQLException {
+        pendingCount -= sequences.size();
         updateBatch("DELETE FROM nauset_pending WHERE sequence = ?", sequences, List::of);
     }
 
     public void addOutcomes(List<OutcomeRow> rows) throws SQLException {
+        outcomeCount += rows.size();
         updateBatch(
                 "INSERT INTO nauset_outcomes VALUES (?, ?, ?, ?, ?, ?, ?)",
                 rows,
                 row -> listParameters(
-                        row.binding(), row.isRecovered(), computeDecidedMillis(row), encodeReceipt(row.receipt())));
+                        row.binding(),
+                        row.isRecovered(),
+                        computeDecidedMillis(row.receipt()),
+                        encodeReceipt(row.receipt())));
     }
 
+    /** Their retention counts from now, because a block's time can precede its finality by a whole outage. */
     public void addOrphans(List<Receipt> receipts) throws SQLException {
         hasOrphans |= !receipts.isEmpty();
+        outcomeCount += receipts.size();
         updateBatch(
                 "INSERT INTO nauset_outcomes VALUES (?, NULL, ?, ?, TRUE, ?, ?)",
                 receipts,
@@ -192,7 +214,7 @@ public final class Journal {
                         receipt.leaf().sequence(),
                         encodeDigest(receipt.leaf().payloadDigest()),
                         NO_DEADLINE,
-                        receipt.checkpoint().header().timestampMillis(),
+                        computeDecidedMillis(receipt),
                         encodeReceipt(receipt)));
     }
 
@@ -203,6 +225,7 @@ public final class Journal {
                 row -> row.getLong(1),
                 endMillis,
                 maxCount);
+        outcomeCount -= sequences.size();
         updateBatch("DELETE FROM nauset_outcomes WHERE sequence = ?", sequences, List::of);
     }
 
@@ -214,12 +237,16 @@ public final class Journal {
     public void commitChanges() throws SQLException {
         int rowCount = hasChanges || counters.nextOrdinal != savedOrdinal
                 ? statements.updateRows(
-                        "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?"
-                                + " WHERE id = 1 AND generation = ?",
+                        "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
+                                + " reserved_end_sequence = ?, pending_count = ?, outcome_count = ?"
+                                + " WHERE id = 1 AND generation = ? AND " + database.getDurabilityCondition(),
                         counters.nextSequence,
                         counters.nextOrdinal,
                         counters.fenceEndSequence,
-                        counters.revocation == null ? new byte[0] : encodeReceipt(counters.revocation),
+                        encodeReceipt(counters.revocation),
+                        counters.reservedEndSequence,
+                        pendingCount,
+                        outcomeCount,
                         generation)
                 : statements
                         .queryRows(
@@ -228,26 +255,46 @@ public final class Journal {
         if (rowCount != 1) {
             throw new SQLException("another instance has taken the journal from generation=" + generation);
         }
-        connection.commit();
+        database.getConnection().commit();
         hasChanges = false;
         savedOrdinal = counters.nextOrdinal;
     }
 
-    /** Returns the owner. */
-    private String loadGatewayRow(ResultSet row) throws SQLException {
-        if (row.getInt("format_version") != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "the journal has format_version=" + row.getInt("format_version") + "; expected " + FORMAT_VERSION);
+    private int readFormatVersion(JournalOwner owner) throws SQLException {
+        List<Map.Entry<Integer, String>> rows = statements.queryRows(
+                "SELECT format_version, owner FROM nauset_gateway WHERE id = 1",
+                row -> Map.entry(row.getInt(1), row.getString(2)));
+        checkRowCount("nauset_gateway", rows.size(), 1);
+        int formatVersion = rows.get(0).getKey();
+        if (formatVersion > JournalSchema.FORMAT_VERSION) {
+            throw new IllegalStateException("the journal has format_version=" + formatVersion + "; expected at most "
+                    + JournalSchema.FORMAT_VERSION);
         }
+        if (!rows.get(0).getValue().equals(owner.name())) {
+            throw new IllegalStateException(
+                    "the journal belongs to " + rows.get(0).getValue() + "; expected " + owner.name());
+        }
+        return formatVersion;
+    }
+
+    private JournalCounters loadGatewayRow(ResultSet row) throws SQLException {
         generation = row.getLong("generation");
-        isCopy = !row.getString("storage_id").equals(storageId);
+        pendingCount = row.getLong("pending_count");
+        outcomeCount = row.getLong("outcome_count");
         counters.nextSequence = row.getLong("next_sequence");
         counters.nextOrdinal = row.getLong("next_ordinal");
         savedOrdinal = counters.nextOrdinal;
         counters.fenceEndSequence = row.getLong("fence_end_sequence");
-        byte[] revocation = row.getBytes("revocation");
-        counters.revocation = revocation.length == 0 ? null : decodeReceipt(revocation);
-        return row.getString("owner");
+        counters.reservedEndSequence = row.getLong("reserved_end_sequence");
+        counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
+        return counters;
+    }
+
+    private static void checkRowCount(String table, long rowCount, long expectedCount) throws SQLException {
+        if (rowCount != expectedCount) {
+            throw JournalSchema.createIncompleteError(
+                    table + " has row_count=" + rowCount + "; expected " + expectedCount);
+        }
     }
 
     private <T> void updateBatch(String sql, List<T> values, Function<T, List<?>> toParameters) throws SQLException {
@@ -256,9 +303,10 @@ public final class Journal {
     }
 
     /** The later of two clocks, so that one wrong clock cannot shorten the retention. */
-    private static long computeDecidedMillis(OutcomeRow row) {
+    private static long computeDecidedMillis(@Nullable Receipt receipt) {
         return Math.max(
-                System.currentTimeMillis(), row.receipt().checkpoint().header().timestampMillis());
+                System.currentTimeMillis(),
+                receipt == null ? 0 : receipt.checkpoint().header().timestampMillis());
     }
 
     private static List<Object> listParameters(KeyBinding binding, Object... otherValues) {
@@ -280,20 +328,36 @@ public final class Journal {
                 deadlineMillis == NO_DEADLINE ? null : Instant.ofEpochMilli(deadlineMillis));
     }
 
+    private static PendingRow readPendingRow(ResultSet row) throws SQLException {
+        CancelRequest cancellation = row.getBoolean(8) ? CancelRequest.TAGGED : CancelRequest.UNTAGGED;
+        return new PendingRow(
+                readBinding(row),
+                Bytes.wrap(row.getBytes(5)),
+                row.getBoolean(6),
+                row.getBoolean(7) ? cancellation : CancelRequest.NONE);
+    }
+
     private static OutcomeRow readOutcome(ResultSet row) throws SQLException {
-        return new OutcomeRow(readBinding(row), decodeReceipt(row.getBytes(5)), row.getBoolean(6));
+        return new OutcomeRow(readBinding(row), decodeOptionalReceipt(row.getBytes(5)), row.getBoolean(6));
     }
 
     private static byte[] encodeDigest(Digest digest) {
         return digest.toBytes().toByteArray();
     }
 
-    private static byte[] encodeReceipt(Receipt receipt) {
+    private static byte[] encodeReceipt(@Nullable Receipt receipt) {
+        if (receipt == null) {
+            return new byte[0];
+        }
         ByteWriter writer = new ByteWriter();
         receipt.leaf().write(writer);
         writer.writeBytes(receipt.merklePath());
         receipt.checkpoint().write(writer);
         return writer.toBytes().toByteArray();
+    }
+
+    private static @Nullable Receipt decodeOptionalReceipt(byte[] encoded) {
+        return encoded.length == 0 ? null : decodeReceipt(encoded);
     }
 
     private static Receipt decodeReceipt(byte[] encoded) {

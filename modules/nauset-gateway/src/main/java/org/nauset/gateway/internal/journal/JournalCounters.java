@@ -14,6 +14,9 @@ public final class JournalCounters {
     /** Every sequence number below this one must be final before a new key is accepted. */
     public long fenceEndSequence;
 
+    /** Until a row that this journal lacks is final, no instance signs this sequence number or a higher one. */
+    public long reservedEndSequence;
+
     /** The receipt of the gateway's revocation. */
     public @Nullable Receipt revocation;
 }

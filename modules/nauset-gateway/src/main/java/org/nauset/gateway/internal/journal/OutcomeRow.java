@@ -1,6 +1,12 @@
 package org.nauset.gateway.internal.journal;
 
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.Receipt;
 
-/** @param isRecovered true if the key was matched to an orphan by its payload */
-public record OutcomeRow(KeyBinding binding, Receipt receipt, boolean isRecovered) {}
+/**
+ * A decided key.
+ *
+ * @param receipt null if the validators pruned it before the journal had it
+ * @param isRecovered true if the key was matched to an orphan
+ */
+public record OutcomeRow(KeyBinding binding, @Nullable Receipt receipt, boolean isRecovered) {}

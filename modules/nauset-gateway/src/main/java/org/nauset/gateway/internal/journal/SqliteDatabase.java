@@ -3,7 +3,6 @@ package org.nauset.gateway.internal.journal;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
@@ -20,6 +19,7 @@ public final class SqliteDatabase implements Database {
 
     private final Path file;
     private final Connection connection;
+    private @Nullable FileChannel jvmLockChannel;
     private @Nullable FileChannel lockChannel;
 
     public SqliteDatabase(Path file) throws SQLException {
@@ -43,11 +43,25 @@ public final class SqliteDatabase implements Database {
         return "INTEGER";
     }
 
+    @Override
+    public String getDurabilityCondition() {
+        return "TRUE";
+    }
+
     /** A file has no standby, because nothing could take the lock from a frozen holder. */
     @Override
     public boolean tryLock() throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            lockChannel = FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            // Closing any channel of a file ends all of the process's locks on it. So a second instance in this JVM
+            // must fail
+            // at another file, whose lock matters only in the JVM's own table.
+            jvmLockChannel = FileChannel.open(
+                    getLockFile(".jvm-lock"),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE);
+            jvmLockChannel.lock(0, Long.MAX_VALUE, /* shared= */ true);
+            lockChannel = FileChannel.open(getLockFile(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (lockChannel.tryLock() == null) {
                 throw new OverlappingFileLockException();
             }
@@ -60,26 +74,20 @@ public final class SqliteDatabase implements Database {
         }
     }
 
-    /** A restored file may reuse the inode number, but no copy preserves the change time of the lock file. */
     @Override
-    public String readStorageId() throws SQLException {
-        try {
-            return Files.getAttribute(file, "unix:ino") + "/" + Files.getAttribute(getLockFile(), "unix:ctime");
-        } catch (IOException exception) {
-            throw new SQLException("cannot read the attributes of " + file + ": " + exception, exception);
-        }
-    }
+    public void sendHeartbeat() {}
 
     @Override
     public void close() throws SQLException {
-        try (FileChannel unusedLock = lockChannel) {
+        try (FileChannel unusedJvmLock = jvmLockChannel;
+                FileChannel unusedLock = lockChannel) {
             connection.close();
         } catch (IOException exception) {
             throw new SQLException("cannot unlock " + file + ": " + exception, exception);
         }
     }
 
-    private Path getLockFile() throws IOException {
-        return Path.of(file.toRealPath() + ".lock");
+    private Path getLockFile(String suffix) throws IOException {
+        return Path.of(file.toRealPath() + suffix);
     }
 }

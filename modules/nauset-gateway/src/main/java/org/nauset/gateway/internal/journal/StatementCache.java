@@ -1,6 +1,5 @@
 package org.nauset.gateway.internal.journal;
 
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,39 +18,61 @@ final class StatementCache {
         T readRow(ResultSet row) throws SQLException;
     }
 
+    /** Bounds the time between two heartbeats on a slow link. */
+    static final int MAX_ROUND_TRIP_BYTES = 256 << 10;
+    /** An upper bound of a row's size without its byte arrays. */
+    static final int ROW_OVERHEAD_BYTES = 400;
+
     private static final int MAX_LIST_LENGTH = 256;
 
-    private final Connection connection;
+    private final Database database;
+    private final Runnable progressHandler;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
 
-    StatementCache(Connection connection) {
-        this.connection = connection;
+    /** @param progressHandler runs whenever the database has answered */
+    StatementCache(Database database, Runnable progressHandler) {
+        this.database = database;
+        this.progressHandler = progressHandler;
     }
 
     /** Returns the number of changed rows. */
     int updateRows(String sql, Object... parameters) throws SQLException {
-        return bindParameters(sql, Arrays.asList(parameters)).executeUpdate();
+        database.sendHeartbeat();
+        int rowCount = bindParameters(sql, Arrays.asList(parameters)).executeUpdate();
+        progressHandler.run();
+        return rowCount;
     }
 
-    /** Runs sql once per value, in one round trip. */
+    /** Runs sql once per value, in few round trips. */
     <T> void updateBatch(String sql, Collection<T> values, Function<T, List<?>> toParameters) throws SQLException {
-        PreparedStatement statement = null;
+        int remainingCount = values.size();
+        int batchBytes = 0;
         for (T value : values) {
-            statement = bindParameters(sql, toParameters.apply(value));
+            List<?> parameters = toParameters.apply(value);
+            PreparedStatement statement = bindParameters(sql, parameters);
             statement.addBatch();
-        }
-        if (statement != null) {
-            statement.executeBatch();
+            batchBytes += ROW_OVERHEAD_BYTES;
+            for (Object parameter : parameters) {
+                batchBytes += parameter instanceof byte[] bytes ? bytes.length : 0;
+            }
+            if (--remainingCount == 0 || batchBytes >= MAX_ROUND_TRIP_BYTES) {
+                database.sendHeartbeat();
+                statement.executeBatch();
+                progressHandler.run();
+                batchBytes = 0;
+            }
         }
     }
 
     <T> List<T> queryRows(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
+        database.sendHeartbeat();
         List<T> results = new ArrayList<>();
         try (ResultSet rows = bindParameters(sql, Arrays.asList(parameters)).executeQuery()) {
             while (rows.next()) {
                 results.add(reader.readRow(rows));
             }
         }
+        progressHandler.run();
         return results;
     }
 
@@ -72,7 +93,7 @@ final class StatementCache {
     private PreparedStatement bindParameters(String sql, List<?> parameters) throws SQLException {
         PreparedStatement statement = statements.get(sql);
         if (statement == null) {
-            statement = connection.prepareStatement(sql);
+            statement = database.getConnection().prepareStatement(sql);
             statements.put(sql, statement);
         }
         for (int index = 0; index < parameters.size(); index++) {

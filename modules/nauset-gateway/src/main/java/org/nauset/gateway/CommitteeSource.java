@@ -1,0 +1,18 @@
+package org.nauset.gateway;
+
+import org.nauset.protocol.genesis.Committee;
+
+/** What an instance knows about the cluster's protocol version and limits. Thread-safe; no method blocks. */
+interface CommitteeSource extends AutoCloseable {
+    /** The newest verified committee. */
+    Committee getCommittee();
+
+    /** Whether a validator has recently confirmed it, so that it can justify a permanent refusal. */
+    boolean isCurrent();
+
+    /** Whether the cluster may be so new that it is about to activate the newest protocol version. */
+    boolean isActivationExpected();
+
+    @Override
+    default void close() {}
+}

@@ -1,0 +1,110 @@
+package org.nauset.gateway;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.journal.Journal;
+import org.nauset.gateway.internal.journal.KeyBinding;
+import org.nauset.gateway.internal.journal.OutcomeRow;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+
+/** Matches the unknown keys of one batch to the receipts whose rows the journal has lost. */
+final class Orphans {
+    private final Journal journal;
+    private final Digest gatewayId;
+    /** Those of the submissions' payload and tag digests that an orphan has. */
+    private final Set<Digest> presentDigests;
+
+    Orphans(Journal journal, Digest gatewayId, List<Request> submissions) throws SQLException {
+        this.journal = journal;
+        this.gatewayId = gatewayId;
+        List<Digest> digests = new ArrayList<>();
+        if (journal.hasOrphans()) {
+            for (Request request : submissions) {
+                digests.add(request.payloadDigest());
+                digests.add(computeTagDigest(Tags.Kind.KEY, request));
+                digests.add(computeTagDigest(Tags.Kind.CANCELLATION, request));
+            }
+        }
+        presentDigests = journal.findOrphanDigests(digests);
+    }
+
+    /**
+     * Gives the request's key the outcome that it had in the lost journal, or returns null if it had none.
+     *
+     * @throws AmbiguousKeyException if an equal payload may or may not be the key's
+     */
+    @Nullable
+    OutcomeRow claimOutcome(Request request) throws SQLException {
+        if (presentDigests.isEmpty()) {
+            return null;
+        }
+        Receipt receipt = findByTag(request);
+        Receipt untagged = findUntagged(request.payloadDigest());
+        if (untagged != null && request.isKeyReference()) {
+            receipt = selectLater(receipt, untagged);
+        } else if (untagged != null && receipt == null) {
+            throw new AmbiguousKeyException(request.key(), untagged.leaf());
+        }
+        if (receipt == null) {
+            return null;
+        }
+        EntryLeaf leaf = receipt.leaf();
+        Digest payloadDigest = leaf.kind() == EntryKind.INSTRUCTION ? leaf.payloadDigest() : request.payloadDigest();
+        OutcomeRow row =
+                new OutcomeRow(new KeyBinding(request.key(), leaf.sequence(), payloadDigest, null), receipt, true);
+        journal.claimOrphan(row);
+        return row;
+    }
+
+    private @Nullable Receipt findByTag(Request request) throws SQLException {
+        Receipt newest = null;
+        for (Tags.Kind kind : List.of(Tags.Kind.KEY, Tags.Kind.CANCELLATION)) {
+            for (long sequence : listSequences(computeTagDigest(kind, request))) {
+                if (!isTag(sequence, kind)) {
+                    continue;
+                }
+                // A key's tag has no orphan after it if a fence has cancelled the instruction, which nobody was told.
+                Receipt receipt = journal.findOrphan(kind == Tags.Kind.KEY ? sequence + 1 : sequence);
+                if (receipt != null) {
+                    newest = selectLater(newest, receipt);
+                }
+            }
+        }
+        return newest;
+    }
+
+    private @Nullable Receipt findUntagged(Digest payloadDigest) throws SQLException {
+        for (long sequence : listSequences(payloadDigest)) {
+            Receipt receipt = Objects.requireNonNull(journal.findOrphan(sequence));
+            if (receipt.leaf().kind() == EntryKind.INSTRUCTION && !isTag(sequence - 1, Tags.Kind.KEY)) {
+                return receipt;
+            }
+        }
+        return null;
+    }
+
+    /** A key that was used again after its retention has several outcomes, of which the last counts. */
+    private static Receipt selectLater(@Nullable Receipt first, Receipt second) {
+        return first != null && first.leaf().sequence() > second.leaf().sequence() ? first : second;
+    }
+
+    private List<Long> listSequences(Digest digest) throws SQLException {
+        return presentDigests.contains(digest) ? journal.listOrphanSequences(digest) : List.of();
+    }
+
+    private boolean isTag(long sequence, Tags.Kind kind) throws SQLException {
+        Receipt receipt = journal.findOrphan(sequence);
+        return receipt != null && Tags.findKind(receipt.leaf()) == kind;
+    }
+
+    private Digest computeTagDigest(Tags.Kind kind, Request request) {
+        return EntryLeaf.computePayloadDigest(Tags.createTag(kind, gatewayId, request.key()));
+    }
+}

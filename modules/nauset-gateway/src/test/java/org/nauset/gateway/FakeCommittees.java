@@ -1,0 +1,48 @@
+package org.nauset.gateway;
+
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
+/** A committee whose version and payload limit a test changes. The fake validators check neither. */
+final class FakeCommittees implements CommitteeSource {
+    volatile int protocolVersion = Committee.NEWEST_PROTOCOL_VERSION;
+    volatile int maxPayloadBytes;
+    volatile boolean isCurrent = true;
+    volatile boolean isActivationExpected;
+
+    private final Committee first;
+
+    FakeCommittees(Committee first) {
+        this.first = first;
+        maxPayloadBytes = first.parameters().maxPayloadBytes();
+    }
+
+    @Override
+    public Committee getCommittee() {
+        ProtocolParameters base = first.parameters();
+        ProtocolParameters parameters = new ProtocolParameters(
+                maxPayloadBytes,
+                base.maxEnvelopeBytes(),
+                base.maxUnitBytes(),
+                base.maxUnitEnvelopes(),
+                base.maxUnitInstructions(),
+                base.fixedVotes(),
+                base.priorityTierSize(),
+                base.gcDepth(),
+                base.sequenceWindow(),
+                base.snapshotInterval(),
+                base.maxGatewaysPerMember(),
+                base.maxReadersPerMember());
+        return new Committee(first.epoch(), protocolVersion, parameters, first.members(), first.nextMemberIndex());
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return isCurrent;
+    }
+
+    @Override
+    public boolean isActivationExpected() {
+        return isActivationExpected;
+    }
+}

@@ -1,0 +1,168 @@
+package org.nauset.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nauset.client.fake.FakeCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.journal.Database;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** Durable gateways on a fake cluster. Closing a gateway writes nothing, so it leaves the journal as a crash does. */
+abstract class GatewayFixture {
+    static final int MAX_PENDING_SPAN = 32;
+    static final int MIN_RESERVED_COUNT = 4;
+
+    FakeCluster cluster;
+    FakeCommittees committees;
+    GatewaySettings gatewaySettings = GatewaySettings.DEFAULTS;
+    Duration startTimeout = FakeCluster.TIMEOUT;
+    Duration discoveryTimeout = FakeCluster.TIMEOUT;
+    Duration journalTimeout = FakeCluster.TIMEOUT;
+    private final List<DurableGateway> gateways = new ArrayList<>();
+
+    /** Equal names give the same journal within one test. */
+    abstract JournalSettings getJournal(String name) throws Exception;
+
+    /** Like a disk snapshot, keeps every identifier of the target. No gateway has either journal open. */
+    abstract void copyJournal(String sourceName, String targetName) throws Exception;
+
+    /** The resource with a dump of a journal that commit cbb17fb has written. */
+    abstract String getFormat1DumpName();
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new FakeCluster(4, 2);
+        committees = new FakeCommittees(cluster.getContext().getCommittee());
+    }
+
+    @AfterEach
+    void stopCluster() {
+        gateways.forEach(DurableGateway::close);
+        cluster.close();
+    }
+
+    DurableGateway openGateway(JournalSettings journal, int gatewayIndex) {
+        return openGateway(journal, cluster.getGatewayCredentials(gatewayIndex));
+    }
+
+    DurableGateway openGateway(JournalSettings journal, Credentials credentials) {
+        DurableGateway gateway = new DurableGateway(createContext(journal, credentials), startTimeout);
+        gateways.add(gateway);
+        return gateway;
+    }
+
+    DurableGateway openActiveGateway(String journalName) throws Exception {
+        DurableGateway gateway = openGateway(getJournal(journalName), 0);
+        waitForPhase(gateway, Phase.ACTIVE);
+        return gateway;
+    }
+
+    /** The order holds each of the first payloadCount payloads once, and no other. */
+    void assertOrderedOnce(int payloadCount) {
+        assertThat(listOrderedPayloads())
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, payloadCount)
+                        .mapToObj(GatewayFixture::createPayload)
+                        .toList());
+    }
+
+    static void waitForPhase(DurableGateway gateway, Phase phase) {
+        waitUntil(() -> gateway.getStatus().phase() == phase);
+    }
+
+    static void payKeys(DurableGateway gateway, int firstIndex, int count) {
+        assertThat(submitKeys(gateway, firstIndex, count))
+                .allSatisfy(submission ->
+                        assertThat(waitForResult(submission.outcome()).status()).isEqualTo(Outcome.Status.FINAL));
+    }
+
+    static void assertRefused(CompletableFuture<?> reply, ErrorCode expectedCode) {
+        assertThatThrownBy(() -> waitForResult(reply))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+    }
+
+    /** The key "k" + index is its reference, so that key needs no tag. */
+    static Bytes createPayload(long index) {
+        return Bytes.wrap(("k" + index + " = 1").getBytes(StandardCharsets.US_ASCII));
+    }
+
+    void executeSql(String journalName, String sql) throws Exception {
+        try (Database database = getJournal(journalName).opener.openDatabase(Digest.ZERO);
+                Statement statement = database.getConnection().createStatement()) {
+            statement.executeUpdate(sql);
+        }
+    }
+
+    SessionContext createContext(JournalSettings journal, Credentials credentials) {
+        return new SessionContext(
+                cluster.getContext(),
+                credentials,
+                gatewaySettings,
+                journal,
+                committees,
+                new SessionContext.Limits(MAX_PENDING_SPAN, MIN_RESERVED_COUNT, discoveryTimeout, journalTimeout));
+    }
+
+    static JournalSettings addFaults(JournalSettings journal, FaultyDatabase.Faults faults) {
+        return new JournalSettings(
+                id -> new FaultyDatabase(journal.opener.openDatabase(id), faults), journal.keyRetention);
+    }
+
+    List<Bytes> listOrderedPayloads() {
+        return cluster.getLedger().getEntries().stream()
+                .filter(entry -> entry.kind() == EntryKind.INSTRUCTION)
+                .map(Entry::payload)
+                .toList();
+    }
+
+    /** The discovery's handshakes let the closed gateway's last envelopes arrive while they are still dropped. */
+    void endCensorship(DurableGateway censored) {
+        censored.close();
+        GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT);
+        setBehavior(Behavior.HONEST);
+    }
+
+    void setBehavior(Behavior behavior) {
+        cluster.getValidators().forEach(validator -> validator.setBehavior(behavior));
+    }
+
+    static List<DurableSubmission> submitKeys(DurableGateway gateway, int firstIndex, int count) {
+        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> gateway.submit("k" + index, createPayload(index)))
+                .toList();
+        return replies.stream().map(GatewayFixture::waitForResult).toList();
+    }
+
+    static Outcome waitForOutcome(CompletableFuture<DurableSubmission> reply) {
+        return waitForResult(waitForResult(reply).outcome());
+    }
+
+    static <T> T waitForResult(CompletableFuture<T> future) {
+        return ClientException.joinCall(future.orTimeout(FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+    }
+}

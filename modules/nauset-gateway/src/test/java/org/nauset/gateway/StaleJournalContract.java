@@ -1,0 +1,307 @@
+package org.nauset.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nauset.client.fake.FakeCluster.waitUntil;
+
+import com.google.common.io.Resources;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.client.gateway.Submission;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.journal.Database;
+import org.nauset.gateway.internal.journal.Journal;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** What holds on every database after the journal has lost rows. */
+abstract class StaleJournalContract extends GatewayFixture {
+    private static final Bytes EQUAL_PAYLOAD = createPayload(0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, MAX_PENDING_SPAN / 2})
+    void rollbackInPlaceFencesEveryWithheldInstruction(int earlierKeyCount) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payKeys(first, 0, earlierKeyCount);
+        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        setBehavior(Behavior.CENSOR);
+        executeBackup("a", "snapshot");
+        List<DurableSubmission> lost = submitKeys(first, earlierKeyCount, MAX_PENDING_SPAN);
+        List<DurableSubmission> signed = lost.subList(0, countSignedKeys(first, "k" + earlierKeyCount));
+        first.close();
+        copyJournal("snapshot", "a");
+        setBehavior(Behavior.HONEST);
+
+        DurableGateway second = openActiveGateway("a");
+        assertThat(signed).hasSizeGreaterThanOrEqualTo(MIN_RESERVED_COUNT);
+        payKeys(second, earlierKeyCount + signed.size() - 1, 1);
+        releaseInstructions(signed, earlierKeyCount);
+        payKeys(second, earlierKeyCount, MAX_PENDING_SPAN);
+        assertOrderedOnce(earlierKeyCount + MAX_PENDING_SPAN);
+    }
+
+    @Test
+    void sessionTagRevealsALostSessionThatTheValidatorsConceal() throws Exception {
+        // Its fence has the numbers that a second empty journal would cancel too.
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        List<DurableSubmission> signed = submitKeys(first, 0, MIN_RESERVED_COUNT);
+        first.close();
+        setBehavior(Behavior.LOW_HINT);
+
+        DurableGateway second = openActiveGateway("empty");
+        setBehavior(Behavior.HONEST);
+        payKeys(second, MIN_RESERVED_COUNT - 1, 1);
+        releaseInstructions(signed, 0);
+        payKeys(second, 0, MIN_RESERVED_COUNT);
+        assertOrderedOnce(MIN_RESERVED_COUNT);
+    }
+
+    @Test
+    void intactJournalCancelsOnlyItsReservation() throws Exception {
+        openActiveGateway("a").close();
+        DurableGateway second = openActiveGateway("a");
+        assertThat(cluster.getLedger().getEntries()).hasSize(2 * (MIN_RESERVED_COUNT + 1));
+        payKeys(second, 0, 1);
+        assertThat(cluster.getLedger().getEntries()).hasSize(2 * (MIN_RESERVED_COUNT + 1) + 1);
+    }
+
+    @Test
+    void cancelledAndExpiredKeysKeepTheirOutcomesAfterALoss() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        Outcome expiry = waitForOutcome(first.submit("k2", createPayload(2), Instant.ofEpochSecond(1)));
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, 1);
+        waitForResult(first.submit("tagged", createPayload(1)));
+        waitForResult(first.cancel("k0"));
+        waitForResult(first.cancel("tagged"));
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("a");
+        List<Outcome> expected =
+                List.of(waitForOutcome(second.find("k0")), waitForOutcome(second.find("tagged")), expiry);
+        assertThat(expected)
+                .extracting(Outcome::status)
+                .containsExactly(Outcome.Status.CANCELLED, Outcome.Status.CANCELLED, Outcome.Status.EXPIRED);
+        second.close();
+
+        DurableGateway third = openActiveGateway("empty");
+        assertThat(List.of(
+                        waitForOutcome(third.submit("k0", createPayload(0))),
+                        waitForOutcome(third.submit("tagged", createPayload(1))),
+                        waitForOutcome(third.submit("k2", createPayload(2)))))
+                .isEqualTo(expected);
+        assertOrderedOnce(0);
+    }
+
+    @Test
+    void equalPayloadsKeepTheirKeysAfterALoss() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        Outcome monday = waitForOutcome(first.submit("monday", EQUAL_PAYLOAD));
+        Outcome tuesday = waitForOutcome(first.submit("tuesday", EQUAL_PAYLOAD));
+        first.close();
+
+        DurableGateway second = openActiveGateway("empty");
+        for (String newKey : List.of("wednesday", "k0")) {
+            DurableSubmission submission = waitForResult(second.submit(newKey, EQUAL_PAYLOAD));
+            assertThat(submission.isRecovered()).isFalse();
+            assertThat(waitForResult(submission.outcome()).status()).isEqualTo(Outcome.Status.FINAL);
+        }
+        assertThatThrownBy(() -> waitForResult(second.submit("monday", createPayload(1))))
+                .hasCauseInstanceOf(KeyConflictException.class);
+        assertThat(waitForOutcome(second.submit("monday", EQUAL_PAYLOAD))).isEqualTo(monday);
+        assertThat(waitForOutcome(second.submit("tuesday", EQUAL_PAYLOAD))).isEqualTo(tuesday);
+        assertThat(listOrderedPayloads()).hasSize(4);
+    }
+
+    @Test
+    void keyWhoseTagIsFinalWithoutItsInstructionPaysOnceAfterALoss() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        long sequence = waitForResult(first.submit("tagged", createPayload(0))).sequence();
+        endCensorship(first);
+        Bytes tag =
+                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "tagged");
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(sequence - 1, tag));
+
+        assertThat(waitForOutcome(openActiveGateway("empty").submit("tagged", createPayload(0)))
+                        .status())
+                .isEqualTo(Outcome.Status.FINAL);
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void equalPayloadWithoutATagIsRefusedUnlessItNamesTheKey() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        Outcome monday = waitForOutcome(first.submit("monday", createPayload(1)));
+        payKeys(first, 0, 1);
+        first.close();
+
+        DurableGateway second = openActiveGateway("empty");
+        assertThatThrownBy(() -> waitForResult(second.submit("tuesday", createPayload(1))))
+                .cause()
+                .isInstanceOfSatisfying(
+                        AmbiguousKeyException.class,
+                        error -> assertThat(error.getPosition())
+                                .isEqualTo(monday.receipt().leaf().position()));
+        assertRefused(second.find("tuesday"), ErrorCode.NOT_FOUND);
+        payKeys(second, 0, 1);
+        assertOrderedOnce(2);
+    }
+
+    @Test
+    void orphanWithAnOldBlockTimeIsKeptForTheWholeRetention() throws Exception {
+        Receipt receipt = FakeCluster.waitForOutcome(cluster.openGateway(1).submit(createPayload(0)))
+                .receipt();
+        BlockHeader oldHeader = new BlockHeader(1, Digest.ZERO, 0, 1, 0, Digest.ZERO, Digest.ZERO, 1, Digest.ZERO, 0);
+        Checkpoint checkpoint = new Checkpoint(oldHeader, receipt.checkpoint().signature());
+        try (Database database = getJournal("a").opener.openDatabase(Digest.ZERO)) {
+            Journal journal = createContext(getJournal("a"), cluster.getGatewayCredentials(0))
+                    .openJournal(database, true, () -> {});
+            journal.addOrphans(List.of(new Receipt(receipt.leaf(), receipt.merklePath(), checkpoint)));
+            journal.removeOutcomes(Instant.now().minus(Duration.ofHours(1)).toEpochMilli(), 10);
+            assertThat(journal.findOrphan(0)).isNotNull();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM nauset_outcomes",
+                "DELETE FROM nauset_outcomes WHERE idempotency_key = 'k1'",
+                "DELETE FROM nauset_pending",
+                "DELETE FROM nauset_gateway",
+                "DROP TABLE nauset_pending",
+                "DROP TABLE nauset_gateway",
+                "DROP INDEX nauset_orphans"
+            })
+    void incompleteJournalIsNotOpened(String damage) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payKeys(first, 0, 3);
+        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 3, 1);
+        endCensorship(first);
+        executeSql("a", damage);
+
+        assertThatThrownBy(() -> openActiveGateway("a")).hasMessageContaining("the journal is incomplete");
+    }
+
+    @Test
+    void runningInstanceWaitsForTheWholeRestore() throws Exception {
+        DurableGateway first = openActiveGateway("whole");
+        payKeys(first, 0, 3);
+        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        first.close();
+        copyJournal("whole", "partial");
+        executeSql("partial", "DELETE FROM nauset_outcomes");
+        FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
+        AtomicReference<JournalSettings> current = new AtomicReference<>(getJournal("whole"));
+        JournalSettings restored =
+                new JournalSettings(id -> current.get().opener.openDatabase(id), JournalSettings.DEFAULT_KEY_RETENTION);
+        DurableGateway gateway = openGateway(addFaults(restored, faults), 0);
+        waitForPhase(gateway, Phase.ACTIVE);
+
+        current.set(getJournal("empty"));
+        faults.nextInsertFault.set(FaultyDatabase.CommitFault.ROLLED_BACK);
+        assertRefused(gateway.submit("k3", createPayload(3)), ErrorCode.UNAVAILABLE);
+        waitUntil(() -> gateway.getStatus().detail().contains("tables have disappeared"));
+        current.set(getJournal("partial"));
+        waitUntil(() -> gateway.getStatus().detail().contains("nauset_outcomes has row_count=0; expected 3"));
+        assertRefused(gateway.submit("k0", createPayload(0)), ErrorCode.UNAVAILABLE);
+        current.set(getJournal("whole"));
+        waitForPhase(gateway, Phase.ACTIVE);
+        payKeys(gateway, 0, 4);
+        assertOrderedOnce(4);
+    }
+
+    /** The dump holds the orphan k0, the final k1, the expired k4, the pending k2, and k3 with a requested cancellation. */
+    @Test
+    void journalOfFormat1OpensWhole() throws Exception {
+        Gateway earlier = cluster.openGateway(0);
+        List<Submission> history = new ArrayList<>(List.of(earlier.submit(0, createPayload(0))));
+        LongStream.rangeClosed(1, 32).forEach(sequence -> history.add(earlier.cancel(sequence)));
+        history.add(earlier.submit(33, createPayload(1)));
+        history.add(earlier.submit(34, createPayload(4), Instant.ofEpochSecond(1)));
+        history.forEach(FakeCluster::waitForOutcome);
+        earlier.close();
+        executeSql(
+                "a",
+                Resources.toString(
+                        Resources.getResource(GatewayFixture.class, getFormat1DumpName()), StandardCharsets.UTF_8));
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway gateway = openGateway(getJournal("a").withKeyRetention(Duration.ofDays(36_500)), 0);
+            waitForPhase(gateway, Phase.ACTIVE);
+            List<DurableSubmission> known = submitKeys(gateway, 0, 5);
+            assertThat(known).extracting(DurableSubmission::sequence).containsExactly(0L, 33L, 35L, 36L, 34L);
+            assertThat(known)
+                    .extracting(submission ->
+                            waitForResult(submission.outcome()).status().name())
+                    .containsExactly("FINAL", "FINAL", "FINAL", "CANCELLED", "EXPIRED");
+            assertThat(known)
+                    .allSatisfy(submission -> cluster.getContext()
+                            .getVerifier()
+                            .verifyReceipt(waitForResult(submission.outcome()).receipt()));
+            // An instance of that format may have signed the whole span.
+            assertThat(cluster.getLedger().getEntries()).hasSizeGreaterThan(37 + MAX_PENDING_SPAN);
+            gateway.close();
+        }
+        assertOrderedOnce(3);
+    }
+
+    @Test
+    void staleJournalStopsIfItsMissingReceiptsArePruned() throws Exception {
+        openActiveGateway("a").close();
+        copyJournal("a", "backup");
+        DurableGateway first = openActiveGateway("a");
+        payKeys(first, 0, 1);
+        first.close();
+        pruneHistory();
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            assertThatThrownBy(() -> openActiveGateway("backup")).hasMessageContaining("no longer retain");
+        }
+    }
+
+    /** Copies a journal that is open and idle. */
+    abstract void executeBackup(String sourceName, String targetName) throws Exception;
+
+    void pruneHistory() {
+        int endPosition = cluster.getLedger().getEntries().size();
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(endPosition));
+    }
+
+    private static int countSignedKeys(DurableGateway gateway, String pendingKey) {
+        // The status of a step is published before the next step answers.
+        waitForResult(gateway.find(pendingKey));
+        return gateway.getStatus().gateway().inFlightCount();
+    }
+
+    /** Orders the same bytes as the envelopes that a validator could still hold. */
+    private void releaseInstructions(List<DurableSubmission> submissions, int firstIndex) {
+        Gateway validator = cluster.openGateway(0);
+        for (int index = 0; index < submissions.size(); index++) {
+            FakeCluster.waitForOutcome(
+                    validator.submit(submissions.get(index).sequence(), createPayload(firstIndex + index)));
+        }
+        validator.close();
+    }
+}

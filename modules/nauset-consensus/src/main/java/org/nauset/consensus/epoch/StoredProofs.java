@@ -1,5 +1,6 @@
 package org.nauset.consensus.epoch;
 
+import java.util.List;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.protocol.crypto.KeyDecoder;
 import org.nauset.protocol.encoding.Bytes;
@@ -21,16 +22,7 @@ public final class StoredProofs {
     public StoredProofs(Genesis genesis, SecretStore store, KeyDecoder decoder) {
         this.store = store;
         this.decoder = decoder;
-        EpochChain loaded = EpochChain.create(genesis);
-        for (Bytes encoded; (encoded = store.readSecret(getNextName(loaded))) != null; ) {
-            try {
-                loaded = loaded.append(EpochProof.decode(encoded), decoder);
-            } catch (MalformedException exception) {
-                throw new MalformedException("the epoch key directory has an invalid file=%s: %s"
-                        .formatted(getNextName(loaded), exception.getMessage()));
-            }
-        }
-        chain = loaded;
+        chain = appendStoredProofs(EpochChain.create(genesis));
     }
 
     /** All of its proofs are durable. */
@@ -47,13 +39,37 @@ public final class StoredProofs {
         EpochChain previous = chain;
         if (proof.getEpochNumber() > previous.getNewest().getNumber()) {
             EpochChain extended = previous.append(proof, decoder);
+            // An operator may have deleted earlier files, and a start reads no proof beyond a missing one.
+            List<String> storedNames = store.listNames();
+            for (EpochProof known : previous.getProofs()) {
+                if (!storedNames.contains(getName(known.getEpochNumber()))) {
+                    store.writeSecret(getName(known.getEpochNumber()), known.encode());
+                }
+            }
             store.writeSecret(getNextName(previous), proof.encode());
-            chain = extended;
+            chain = appendStoredProofs(extended);
         }
         return chain;
     }
 
+    private EpochChain appendStoredProofs(EpochChain known) {
+        EpochChain loaded = known;
+        for (Bytes encoded; (encoded = store.readSecret(getNextName(loaded))) != null; ) {
+            try {
+                loaded = loaded.append(EpochProof.decode(encoded), decoder);
+            } catch (MalformedException exception) {
+                throw new MalformedException("the epoch key directory has an invalid file=%s: %s"
+                        .formatted(getNextName(loaded), exception.getMessage()));
+            }
+        }
+        return loaded;
+    }
+
     private static String getNextName(EpochChain known) {
-        return "proof-" + (known.getNewest().getNumber() + 1);
+        return getName(known.getNewest().getNumber() + 1);
+    }
+
+    private static String getName(int epoch) {
+        return "proof-" + epoch;
     }
 }

@@ -1,5 +1,6 @@
 package org.nauset.consensus.resharing;
 
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class ChangeDriver {
     private static final long MIN_MESSAGE_INTERVAL_MILLIS = 300;
 
     private static final long READINESS_INTERVAL_MILLIS = 100;
+    private static final long ERASURE_RETRY_MILLIS = 30_000;
 
     /** Longer than the pacer's longest delay and the ordering of a unit. */
     private static final long RELAY_DELAY_MILLIS = 4000;
@@ -70,6 +72,8 @@ public final class ChangeDriver {
     private final SequencedMap<Object, Runnable> jobs = new LinkedHashMap<>();
 
     private final Map<MessageSlot, Long> nextMessageMillis = new HashMap<>();
+    private final EnumMap<OwnJob, Runnable> failedErasures = new EnumMap<>(OwnJob.class);
+    private long erasureRetryMillis = Long.MAX_VALUE;
     private boolean isTaskRunning;
     private ChangeState state = ChangeState.INITIAL;
     private @Nullable Attempt attempt;
@@ -153,10 +157,20 @@ public final class ChangeDriver {
             relayCertificateIfOverdue(nowMillis);
             queueRepetition(Math.min(MAX_REPEAT_INTERVAL_MILLIS, 2 * repeatIntervalMillis));
         }
+        if (nowMillis >= erasureRetryMillis) {
+            erasureRetryMillis = Long.MAX_VALUE;
+            // A queued erasure of the same kind is newer, and covers the failed one.
+            new EnumMap<>(failedErasures).forEach((job, erasure) -> {
+                if (!jobs.containsKey(job)) {
+                    queueErasure(job, erasure);
+                }
+            });
+        }
         while (!isTaskRunning && !jobs.isEmpty()) {
             Objects.requireNonNull(jobs.pollFirstEntry()).getValue().run();
         }
-        return attempt == null ? Long.MAX_VALUE : Math.min(readinessDueMillis, repeatDueMillis);
+        return Math.min(
+                erasureRetryMillis, attempt == null ? Long.MAX_VALUE : Math.min(readinessDueMillis, repeatDueMillis));
     }
 
     /** Returns a verified record that applies to the decided state. The caller puts it in the unit that it is creating. */
@@ -279,7 +293,15 @@ public final class ChangeDriver {
     }
 
     private void queueErasure(OwnJob job, Runnable erasure) {
-        jobs.put(job, () -> startTask(() -> tryErase(erasure), _ -> {}));
+        failedErasures.remove(job);
+        jobs.put(
+                job,
+                () -> startTask(() -> tryErase(erasure), isErased -> {
+                    if (!isErased) {
+                        failedErasures.put(job, erasure);
+                        erasureRetryMillis = ports.clock().getMonotonicMillis() + ERASURE_RETRY_MILLIS;
+                    }
+                }));
     }
 
     private static boolean tryErase(Runnable erasure) {
@@ -287,7 +309,8 @@ public final class ChangeDriver {
             erasure.run();
             return true;
         } catch (SecretStoreException exception) {
-            LOGGER.error("obsolete shares remain until the next start: {}", exception.getMessage());
+            LOGGER.error(
+                    "obsolete shares remain until the epoch key directory is writable: {}", exception.getMessage());
             return false;
         }
     }

@@ -21,6 +21,7 @@ import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.crypto.SimulatedSecretStore;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.control.CancelRecord;
 import org.nauset.protocol.control.ChangeState;
@@ -279,6 +280,37 @@ class EpochFailureTest {
 
         changes.waitForVoters(0, 1, 2, 3);
         assertThat(changes.listSecrets(3)).containsExactly("epoch-2-attempt-1-shares");
+    }
+
+    @Test
+    void proofsThatWereDeletedUnderARunningValidatorAreStoredAgain() {
+        startCluster(_ -> {});
+        changes.activateVersion2();
+        changes.waitForVoters(3);
+        eraseSecrets(3, "");
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(3);
+
+        cluster.restartAllValidators();
+
+        changes.waitForVoters(3);
+    }
+
+    @Test
+    void failedErasureIsRepeated() {
+        startCluster(_ -> {});
+        SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
+        cluster.simulation.setChangeStepListener(
+                () -> store.setReadOnly(store.listNames().contains("entered-epoch")));
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(3);
+        cluster.runFor(1000);
+        assertThat(changes.listSecrets(3)).contains("epoch-1-attempt-1-seed");
+
+        cluster.simulation.setChangeStepListener(() -> {});
+        store.setReadOnly(false);
+
+        cluster.waitUntil("the erasure", () -> changes.listSecrets(3).equals(List.of("epoch-1-attempt-1-shares")));
     }
 
     @Test

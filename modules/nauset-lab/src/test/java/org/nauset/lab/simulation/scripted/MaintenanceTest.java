@@ -3,16 +3,19 @@ package org.nauset.lab.simulation.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
+import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.protocol.block.CertifiedBlock;
 
 /** What /maintenancez and /readyz learn from the core. */
@@ -166,6 +169,36 @@ class MaintenanceTest {
             cluster.runFor(10);
             assertThat(getMaintenance(cluster, 0).restartObstacle()).isNotNull();
         }
+    }
+
+    @Test
+    void unreadableBlocksThatNoPeerHoldsForbidAWipe() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.snapshotInterval = 10;
+            script.gcDepth = 10;
+            script.storeCustomizer = settings -> settings.withSegmentBytes(4 << 10);
+        });
+        cluster.waitForIdenticalBlocks(100);
+        cluster.dropDeliveries(
+                delivery -> delivery.message() instanceof BlockRequest request && request.firstHeight() <= 50);
+        for (int index = 1; index < 4; index++) {
+            cluster.replaceDisk(index);
+            ScriptedChanges changes = new ScriptedChanges(cluster);
+            changes.waitForVoters(index);
+        }
+        cluster.stopValidator(0);
+        cluster.startValidator(0);
+        cluster.runFor(10_000);
+        String obstacle = getMaintenance(cluster, 0).wipeObstacle();
+        assertThat(obstacle).contains("from height=1 to");
+
+        SimulatedProcess process = cluster.getProcess(0);
+        cluster.getValidator(0).getDisk().getData().setReadErrorProbability(1);
+        process.runAction(() -> LongStream.rangeClosed(1, 10).forEach(process.getArchive()::readBlock));
+        cluster.runFor(500);
+
+        assertThat(process.getArchive().getLogHeights().getFirst()).isGreaterThan(1);
+        assertThat(getMaintenance(cluster, 0).wipeObstacle()).isEqualTo(obstacle);
     }
 
     @Test

@@ -124,7 +124,7 @@ final class ClusterLink implements AutoCloseable {
     /** Queues what the new or changed row has to sign next. Its instruction waits for its tag, so no loss can separate them. */
     void queueKey(PendingKey pending) {
         removeKey(pending);
-        if (pending.hasOpenKeyTag || pending.cancelRequest != CancelRequest.NONE) {
+        if (pending.hasOpenKeyTag || pending.isDisplaced || pending.cancelRequest != CancelRequest.NONE) {
             unsentCancellations.put(pending.getLowestOpenSequence(), pending);
         } else {
             unsentInstructions.put(pending.binding.sequence(), pending);

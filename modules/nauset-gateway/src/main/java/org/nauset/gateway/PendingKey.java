@@ -22,6 +22,8 @@ final class PendingKey {
     final Bytes payload;
     volatile boolean hasOpenKeyTag;
     volatile CancelRequest cancelRequest;
+    /** If true, it signs only untagged cancellations, and forgets its key if one of them wins. */
+    volatile boolean isDisplaced;
     /** The reservation that was committed with the row; 0 if an earlier session did that. */
     long reservedEndSequence;
 
@@ -56,6 +58,9 @@ final class PendingKey {
 
     /** The payload of the cancellation under the row's lowest open number. */
     Bytes createNextTag() {
+        if (isDisplaced) {
+            return Bytes.EMPTY;
+        }
         if (hasOpenKeyTag) {
             return createTag(Tags.Kind.KEY);
         }
@@ -87,7 +92,7 @@ final class PendingKey {
         }
         // The tag counts also if the journal has lost the request.
         return Tags.isUntaggedCancellation(leaf)
-                ? cancelRequest == CancelRequest.UNTAGGED
+                ? cancelRequest == CancelRequest.UNTAGGED && !isDisplaced
                 : Tags.isCancellationWith(leaf, createTag(Tags.Kind.CANCELLATION));
     }
 

@@ -59,6 +59,7 @@ final class Session implements AutoCloseable {
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
+        markDisplacedKeys();
         if (counters.revocation == null) {
             link.startDiscovery();
         }
@@ -287,6 +288,20 @@ final class Session implements AutoCloseable {
         for (long sequence = pending.getLowestOpenSequence(); sequence <= pending.binding.sequence(); sequence++) {
             if (sequence != usedSequence) {
                 link.addAbandonedSequence(sequence);
+            }
+        }
+        if (!pending.isDisplaced) {
+            counters.displacedEndSequence = counters.nextSequence;
+            markDisplacedKeys();
+        }
+    }
+
+    /** The other journal's fence ends with the numbers that this one could sign, so its later rows are still open. */
+    private void markDisplacedKeys() {
+        for (PendingKey pending : table.listKeys()) {
+            if (pending.binding.sequence() < counters.displacedEndSequence) {
+                pending.isDisplaced = true;
+                link.queueKey(pending);
             }
         }
     }

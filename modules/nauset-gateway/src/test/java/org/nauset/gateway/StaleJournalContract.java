@@ -75,6 +75,22 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     @Test
+    void returnToAnAbandonedJournalDoesNotSignTheRowsThatItsReplacementHasPaid() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, MAX_PENDING_SPAN);
+        waitForResult(first.cancel("k" + (MAX_PENDING_SPAN - 1)));
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        payKeys(second, MAX_PENDING_SPAN - 2, 2);
+        second.close();
+
+        payKeys(openActiveGateway("a"), 0, MAX_PENDING_SPAN);
+        assertOrderedOnce(MAX_PENDING_SPAN);
+    }
+
+    @Test
     void intactJournalCancelsOnlyItsReservation() throws Exception {
         openActiveGateway("a").close();
         DurableGateway second = openActiveGateway("a");

@@ -238,13 +238,14 @@ public final class Journal {
         int rowCount = hasChanges || counters.nextOrdinal != savedOrdinal
                 ? statements.updateRows(
                         "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
-                                + " reserved_end_sequence = ?, pending_count = ?, outcome_count = ?"
+                                + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?"
                                 + " WHERE id = 1 AND generation = ? AND " + database.getDurabilityCondition(),
                         counters.nextSequence,
                         counters.nextOrdinal,
                         counters.fenceEndSequence,
                         encodeReceipt(counters.revocation),
                         counters.reservedEndSequence,
+                        counters.displacedEndSequence,
                         pendingCount,
                         outcomeCount,
                         generation)
@@ -286,6 +287,7 @@ public final class Journal {
         savedOrdinal = counters.nextOrdinal;
         counters.fenceEndSequence = row.getLong("fence_end_sequence");
         counters.reservedEndSequence = row.getLong("reserved_end_sequence");
+        counters.displacedEndSequence = row.getLong("displaced_end_sequence");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

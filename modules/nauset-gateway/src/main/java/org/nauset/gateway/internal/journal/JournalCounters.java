@@ -17,6 +17,9 @@ public final class JournalCounters {
     /** Until a row that this journal lacks is final, no instance signs this sequence number or a higher one. */
     public long reservedEndSequence;
 
+    /** Another journal has replaced this one, and may have paid the keys of the pending rows below this number. */
+    public long displacedEndSequence;
+
     /** The receipt of the gateway's revocation. */
     public @Nullable Receipt revocation;
 }

@@ -37,6 +37,7 @@ public final class JournalSchema {
     /** Format 2 leaves storage_id unused. */
     private static final List<String> ADD_FORMAT_2 = List.of(
             "ALTER TABLE nauset_gateway ADD reserved_end_sequence BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD displaced_end_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_pending ADD has_open_key_tag BOOLEAN NOT NULL DEFAULT FALSE",

@@ -30,6 +30,7 @@ final class ProcessDecorator implements CoreDecorator {
     private ParentOverride parentOverride;
     private @Nullable Adversary adversary;
     private @Nullable MutatingNetwork mutatingNetwork;
+    private @Nullable FetchLiarNetwork fetchLiarNetwork;
 
     ProcessDecorator(
             SimulatedCluster cluster,
@@ -45,6 +46,7 @@ final class ProcessDecorator implements CoreDecorator {
 
     void enterEpoch(ClusterContext newContext, int committeeIndex) {
         epochContext = newContext;
+        fetchLiarNetwork = null;
         adversary = cluster.createAdversary(memberIndex, newContext);
         if (parentOverride instanceof AdversarialParents parents) {
             parentOverride = parents.withCommittee(newContext.getCommittee(), committeeIndex);
@@ -58,6 +60,9 @@ final class ProcessDecorator implements CoreDecorator {
 
     /** Returns when to call it again. */
     long runStep() {
+        if (fetchLiarNetwork != null) {
+            fetchLiarNetwork.runStep();
+        }
         return adversary == null ? Long.MAX_VALUE : adversary.runStep();
     }
 
@@ -69,11 +74,13 @@ final class ProcessDecorator implements CoreDecorator {
     @Override
     public CorePorts decoratePorts(CorePorts ports) {
         newestUnits.forEach(ports.network()::broadcast);
-        mutatingNetwork = cluster.createMutatingNetwork(memberIndex, epochContext, ports.network());
+        fetchLiarNetwork = cluster.createFetchLiarNetwork(memberIndex, epochContext, ports.network());
+        PeerNetwork network = fetchLiarNetwork != null ? fetchLiarNetwork : ports.network();
+        mutatingNetwork = cluster.createMutatingNetwork(memberIndex, epochContext, network);
         CorePorts observed = new CorePorts(
                 ports.clock(),
                 ports.tasks(),
-                mutatingNetwork != null ? mutatingNetwork : networkObserver.apply(ports.network()),
+                mutatingNetwork != null ? mutatingNetwork : networkObserver.apply(network),
                 ports.store(),
                 ports.envelopes(),
                 ports.blockListener(),
@@ -87,6 +94,9 @@ final class ProcessDecorator implements CoreDecorator {
             return;
         }
         adversary.observeMessage(peerIndex, message);
+        if (fetchLiarNetwork != null) {
+            fetchLiarNetwork.observeMessage(peerIndex, message.getMessage());
+        }
         if (mutatingNetwork != null) {
             mutatingNetwork.recordMessage(message.getMessage());
         }

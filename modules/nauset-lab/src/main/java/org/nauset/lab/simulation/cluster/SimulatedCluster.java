@@ -42,6 +42,7 @@ public final class SimulatedCluster {
     private final Map<Integer, SigningKey> colluderKeys = new TreeMap<>();
     private List<Fault> lies = List.of();
     private double mutationProbability;
+    private @Nullable FetchLies fetchLies;
     private Runnable changeStepListener = () -> {};
 
     public SimulatedCluster(
@@ -84,6 +85,11 @@ public final class SimulatedCluster {
     /** Makes the liars also send mutated and replayed messages. Call before the validators start. */
     public void setMutationProbability(double mutationProbability) {
         this.mutationProbability = mutationProbability;
+    }
+
+    /** Makes the liars also aim at their peers' fetching. Call before the validators start. */
+    public void setFetchLies(FetchLies fetchLies) {
+        this.fetchLies = fetchLies;
     }
 
     public void startValidators() {
@@ -171,6 +177,20 @@ public final class SimulatedCluster {
                         keys.validatorKeys().get(validatorIndex).validatorKey(),
                         epochContext.getCommittee().findCommitteeIndex(validatorIndex),
                         mutationProbability);
+    }
+
+    /** Returns null unless the validator is a liar that aims at fetching. */
+    @Nullable
+    FetchLiarNetwork createFetchLiarNetwork(int validatorIndex, ClusterContext epochContext, PeerNetwork port) {
+        return isHonest(validatorIndex) || fetchLies == null
+                ? null
+                : new FetchLiarNetwork(
+                        port,
+                        context,
+                        epochContext,
+                        keys.validatorKeys().get(validatorIndex).validatorKey(),
+                        epochContext.getCommittee().findCommitteeIndex(validatorIndex),
+                        fetchLies);
     }
 
     /** Returns null for an honest validator. */

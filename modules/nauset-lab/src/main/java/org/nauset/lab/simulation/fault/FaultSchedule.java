@@ -35,6 +35,8 @@ public final class FaultSchedule {
         SimulationContext context = cluster.getContext();
         if (context.random().drawBoolean(0.45)) {
             LyingFaults.assignLies(cluster, durationMicros);
+        } else if (context.random().drawBoolean(0.15)) {
+            LyingFaults.assignFetchLies(cluster, durationMicros);
         }
         if (context.random().nextBoolean()) {
             context.coverage().incrementCount("runs_ending_with_exact_quorum");
@@ -82,6 +84,8 @@ public final class FaultSchedule {
             case ONE_WAY_PARTITION -> networkFaults.injectOneWayPartition();
             case LINK_STALL -> networkFaults.injectLinkStalls();
             case CONNECTION_RESET -> networkFaults.injectConnectionResets();
+            case BULK_OUTAGE -> networkFaults.injectBulkOutages();
+            case SLOW_LINK -> networkFaults.injectSlowLinks();
             case MESSAGE_LOSS -> networkFaults.injectMessageLoss();
             case PERMANENT_STOP -> machineFaults.stopValidatorsPermanently(1);
         }

@@ -59,6 +59,18 @@ final class NetworkFaults {
         }
     }
 
+    /** Only the live lanes work, as until the end that can dial has opened the bulk lanes. */
+    void injectBulkOutages() {
+        separateValidators(network::changeBulkCutCount);
+    }
+
+    void injectSlowLinks() {
+        for (SimulatedValidator validator : period.drawValidators()) {
+            network.setReceiveRate(validator.getIndex(), random.drawLogUniform(5_000, 1_000_000));
+            period.scheduleRepair(() -> network.setReceiveRate(validator.getIndex(), SimulatedNetwork.UNLIMITED_RATE));
+        }
+    }
+
     void injectMessageLoss() {
         network.setLossProbability(random.drawLogUniform(5, 500) / 1000.0);
         period.scheduleRepair(() -> network.setLossProbability(0));

@@ -48,6 +48,8 @@ public final class SimulatedNetwork {
         boolean isPeer = true;
 
         int cutCount;
+        int bulkCutCount;
+        long extraDelayMicros;
         long sentBytes;
         long writeCount;
         long writtenMicros = -1;
@@ -250,6 +252,16 @@ public final class SimulatedNetwork {
         resetConnection(first, second);
     }
 
+    /** The bulk lane loses every new frame while the sum of all changes is positive. */
+    public void changeBulkCutCount(int first, int second, int change) {
+        links[first][second].bulkCutCount += change;
+        links[second][first].bulkCutCount += change;
+    }
+
+    public void setExtraDelayMicros(int sender, int recipient, long delayMicros) {
+        links[sender][recipient].extraDelayMicros = delayMicros;
+    }
+
     /** One direction delivers nothing, and its queues fill, while the sum of all changes is positive. */
     public void changeStallCount(int sender, int recipient, int change) {
         links[sender][recipient].liveLane.changeStallCount(change);
@@ -272,11 +284,13 @@ public final class SimulatedNetwork {
 
     private void sendFrame(int sender, int recipient, Frame frame) {
         Link link = links[sender][recipient];
-        if (!link.isConnected || (lossProbability > 0 && context.random().drawBoolean(lossProbability))) {
+        if (!link.isConnected
+                || (frame.isBulk && link.bulkCutCount > 0)
+                || (lossProbability > 0 && context.random().drawBoolean(lossProbability))) {
             return;
         }
         Lane lane = frame.isBulk ? link.bulkLane : link.liveLane;
-        if (!lane.offerFrame(frame, delayModel.drawDelayMicros(sender, recipient))) {
+        if (!lane.offerFrame(frame, delayModel.drawDelayMicros(sender, recipient) + link.extraDelayMicros)) {
             context.coverage().incrementCount("lane_overflows");
             return;
         }

@@ -64,6 +64,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.sync.HeldUnits;
@@ -186,6 +187,20 @@ public final class ConsensusCore implements EpochCore {
     /** See {@link RecoveryProtocol#inheritPermission}. */
     public void inheritPermission(ConsensusCore previous) {
         recovery.inheritPermission(previous.recovery);
+    }
+
+    /** Call after {@link #start}. */
+    public void checkWitness(SigningWitness witness) {
+        recovery.checkWitness(witness.findSignedRound());
+    }
+
+    /** Only a durable own unit is admitted, so the witness is never ahead of the log. */
+    public void updateWitness(SigningWitness witness) {
+        SigningWitness.SignedRound signed = new SigningWitness.SignedRound(
+                context.cluster().getEpoch().getNumber(), graph.getNewestRound(context.getOwnIndex()));
+        if (signed.round() > 0 && signed.isAfter(witness.findSignedRound())) {
+            witness.recordSignedRound(signed);
+        }
     }
 
     @Override

@@ -399,7 +399,7 @@ public final class EpochRunner {
         directory.clearForkers();
         EpochSession started = new EpochSession(context, prepared, earlierChain);
         session = started;
-        started.core.start();
+        started.start();
         publishPeers();
         if (started.getNumber() > 0) {
             LOGGER.info(

@@ -97,6 +97,13 @@ final class EpochSession implements TaskRunner {
         });
     }
 
+    void start() {
+        core.start();
+        if (core instanceof ConsensusCore votingCore) {
+            votingCore.checkWitness(context.ports().witness());
+        }
+    }
+
     int getNumber() {
         return epoch.getNumber();
     }
@@ -145,6 +152,9 @@ final class EpochSession implements TaskRunner {
 
     /** Returns when to call it again. */
     long runStep() {
+        if (core instanceof ConsensusCore votingCore) {
+            votingCore.updateWitness(context.ports().witness());
+        }
         long deadlineMillis = Math.min(core.runStep(), otherSources.runStep());
         BlockChain chain = core.getChain();
         ChangeState change = getCertifiedChange();

@@ -9,6 +9,7 @@ import org.nauset.consensus.port.MemberNetwork;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.ValidatorStore;
 
@@ -19,6 +20,7 @@ public record RunnerPorts(
         MemberNetwork network,
         ValidatorStore store,
         SecretStore secretStore,
+        SigningWitness witness,
         EnvelopeQueue envelopes,
         BlockListener blockListener,
         EpochListener epochListener) {

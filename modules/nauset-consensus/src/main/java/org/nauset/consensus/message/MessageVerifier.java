@@ -2,6 +2,7 @@ package org.nauset.consensus.message;
 
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
@@ -43,10 +44,13 @@ public final class MessageVerifier {
             }
             case FetchReply reply -> checkIndex(reply.anchor().creator());
             case Attestation attestation -> attestation.units().forEach(unit -> checkIndex(unit.creator()));
-            case RecoveryReply reply ->
+            case RecoveryRequest request -> verifyClaim(request.claim());
+            case RecoveryReply reply -> {
+                verifyClaim(reply.claim());
                 Stream.of(reply.senderHeader(), reply.requesterHeader())
                         .filter(Objects::nonNull)
                         .forEach(this::verifyHeader);
+            }
             case ForkProofMessage(ForkProof proof) -> proof.checkStructure(cluster.getValidatorCount());
             case Alert alert -> checkAlert(alert);
             case AlertCertificate certificate -> checkAlert(certificate.alert());
@@ -75,6 +79,17 @@ public final class MessageVerifier {
         if (!signedHeader.verifySignature(
                 cluster.getEpochSigningContext(), cluster.getValidatorKeys().get(header.creator()))) {
             throw new MalformedException("signature of unit=" + signedHeader.getReference() + " is invalid");
+        }
+    }
+
+    private void verifyClaim(@Nullable SigningClaim claim) {
+        if (claim == null) {
+            return;
+        }
+        checkIndex(claim.creator());
+        if (!claim.verifySignature(
+                cluster.getEpochSigningContext(), cluster.getValidatorKeys().get(claim.creator()))) {
+            throw new MalformedException("signature of the claim of validatorIndex=" + claim.creator() + " is invalid");
         }
     }
 

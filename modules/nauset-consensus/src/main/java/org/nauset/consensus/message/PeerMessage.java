@@ -71,7 +71,10 @@ public sealed interface PeerMessage
         SIGNER_QUERY(SignerQuery::read, false, PeerVersion.V3),
         SIGNER_REPORT(SignerReport::read, false, PeerVersion.V3),
         /** The body of RESHARING, with the kind RECORD, which peer version 2 rejects. */
-        RESHARING_RECORD(ResharingMessage::read, true, PeerVersion.V3);
+        RESHARING_RECORD(ResharingMessage::read, true, PeerVersion.V3),
+        /** The bodies of RECOVERY_REQUEST and RECOVERY_REPLY, followed by a {@link SigningClaim}. */
+        CLAIM_REQUEST(RecoveryRequest::readWithClaim, false, PeerVersion.V3),
+        CLAIM_REPLY(RecoveryReply::readWithClaim, false, PeerVersion.V3);
 
         private static final Type[] BY_CODE = values();
 

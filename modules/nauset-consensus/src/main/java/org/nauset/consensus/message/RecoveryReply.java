@@ -7,11 +7,23 @@ import org.nauset.protocol.unit.SignedHeader;
 
 /**
  * The sender's own newest unit, and the newest that it holds from the requester.
+ *
+ * @param claim the highest that it holds from the requester's keys
  */
 public record RecoveryReply(
         long nonce,
         @Nullable SignedHeader senderHeader,
-        @Nullable SignedHeader requesterHeader) implements PeerMessage {
+        @Nullable SignedHeader requesterHeader,
+        @Nullable SigningClaim claim)
+        implements PeerMessage {
+    public RecoveryReply(long nonce, @Nullable SignedHeader senderHeader, @Nullable SignedHeader requesterHeader) {
+        this(nonce, senderHeader, requesterHeader, null);
+    }
+
+    static RecoveryReply readWithClaim(ByteReader reader) {
+        RecoveryReply reply = read(reader);
+        return new RecoveryReply(reply.nonce, reply.senderHeader, reply.requesterHeader, SigningClaim.read(reader));
+    }
 
     static RecoveryReply read(ByteReader reader) {
         return new RecoveryReply(
@@ -20,7 +32,7 @@ public record RecoveryReply(
 
     @Override
     public Type getType() {
-        return Type.RECOVERY_REPLY;
+        return claim == null ? Type.RECOVERY_REPLY : Type.CLAIM_REPLY;
     }
 
     @Override
@@ -28,5 +40,8 @@ public record RecoveryReply(
         writer.writeLong(nonce);
         writer.writeOptional(senderHeader, SignedHeader::write);
         writer.writeOptional(requesterHeader, SignedHeader::write);
+        if (claim != null) {
+            claim.write(writer);
+        }
     }
 }

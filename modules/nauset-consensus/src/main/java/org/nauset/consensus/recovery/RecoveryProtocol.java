@@ -6,11 +6,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.SigningClaim;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.SigningWitness;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
@@ -24,9 +27,10 @@ import org.slf4j.LoggerFactory;
  * <p>An intact validator needs q - 1 replies. A recovering one needs q. If it signed round k, then q - 1 others signed
  * round k - 1, and one of them is an honest replier; so it has signed nothing above the highest reply plus one.
  *
- * <p>Two more rules keep a second instance with the same keys from signing beside the first. They make a fork unlikely, not
- * impossible (journal/second-instance.md). A recovering validator repeats its pass until no own unit has appeared since the
- * previous one, and a validator that has not signed for a while asks again first.
+ * <p>Two more rules keep a second instance with the same keys from signing beside the first
+ * (journal/bug-second-instance-takeover.md). A recovering validator leaves a {@link SigningClaim} with q peers, waits, and
+ * repeats its pass, until neither an own unit nor a higher claim has appeared meanwhile. A validator that has not signed for
+ * a while asks q - 1 peers first, of which an honest one has that claim.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -39,11 +43,16 @@ public final class RecoveryProtocol {
     /** Well below MIN_PASS_INTERVAL_MILLIS, after which another instance may have taken over. */
     private static final long MAX_SIGNING_PAUSE_MILLIS = 2000;
 
+    /** A claimant has seen a unit this far above its claim and has yielded, although the last unit may have reached nobody. */
+    private static final int CLAIM_LIFETIME_ROUNDS = 8;
+
     private static final long WARNING_INTERVAL_MILLIS = 30_000;
 
     private enum State {
         /** A pass runs or is scheduled, after a start or after an unknown own unit. */
         COLLECTING,
+        /** A recovering validator's claim is being synced, or a pass delivers it. */
+        CLAIMING,
         /** A pass runs because the validator has not signed recently. */
         CONFIRMING,
         PERMITTED
@@ -53,6 +62,7 @@ public final class RecoveryProtocol {
     private final SigningState signing;
     private final UnitGraph graph;
     private final RandomGenerator random;
+    private final SigningClaims claims;
     /** By creator, the newest validly signed header seen, admitted or not. An own one is durable. */
     private final Map<Integer, SignedHeader> newestHeaders = new HashMap<>();
     /** By peer, the newest unit in its first reply; round 0 if it has none. */
@@ -65,7 +75,7 @@ public final class RecoveryProtocol {
     private long nextWarningMillis;
     /** When the latest pass ended or the latest unit was permitted. */
     private long permittedMillis;
-    /** The fence that the previous pass of this recovery found, or -1. */
+    /** The round of this recovery's claim, which is the fence that its previous pass found, or -1. */
     private long previousFence = -1;
 
     public RecoveryProtocol(CoreContext context, SigningState signing, UnitGraph graph) {
@@ -73,6 +83,7 @@ public final class RecoveryProtocol {
         this.signing = signing;
         this.graph = graph;
         random = context.createRandom("recovery");
+        claims = new SigningClaims(context);
         startPass(State.COLLECTING, 0);
         SignedHeader lastHeader = signing.getLastHeader();
         if (lastHeader != null) {
@@ -85,6 +96,17 @@ public final class RecoveryProtocol {
         if (previous.state == State.PERMITTED && signing.getMode() == SigningState.Mode.SIGNING) {
             state = State.PERMITTED;
             permittedMillis = previous.permittedMillis;
+        }
+    }
+
+    /** Call after the log is replayed, with the round that the validator's {@link SigningWitness} has recorded. */
+    public void checkWitness(SigningWitness.@Nullable SignedRound witnessed) {
+        if (witnessed != null && signing.isAboveRecord(witnessed)) {
+            LOGGER.warn(
+                    "the key directory shows a unit of epoch={} and round={}, which the log lacks: the data directory is stale",
+                    witnessed.epoch(),
+                    witnessed.round());
+            restartRecovery();
         }
     }
 
@@ -102,6 +124,7 @@ public final class RecoveryProtocol {
 
     /** A validator that lost its disk does not know its newest unit, so it stays silent until it has signed again. */
     public void handleRequest(int peer, RecoveryRequest request) {
+        claims.recordClaim(request.claim());
         if (signing.getMode() == SigningState.Mode.SIGNING) {
             context.ports()
                     .network()
@@ -110,7 +133,8 @@ public final class RecoveryProtocol {
                             new RecoveryReply(
                                     request.nonce(),
                                     newestHeaders.get(context.getOwnIndex()),
-                                    newestHeaders.get(peer)));
+                                    newestHeaders.get(peer),
+                                    claims.findClaimForPeer(peer, peer)));
         }
     }
 
@@ -118,6 +142,8 @@ public final class RecoveryProtocol {
         if (reply.requesterHeader() != null) {
             observeHeader(reply.requesterHeader());
         }
+        claims.recordClaim(reply.claim());
+        checkRivalClaim();
         SignedHeader header = reply.senderHeader();
         UnitReference newest = header == null ? new UnitReference(peer, 0, Digest.ZERO) : header.getReference();
         if (state != State.PERMITTED && reply.nonce() == nonce && newest.creator() == peer) {
@@ -127,7 +153,8 @@ public final class RecoveryProtocol {
 
     public void handlePeerConnected(int peer) {
         if (state != State.PERMITTED && context.getNowMillis() >= passStartMillis && !replies.containsKey(peer)) {
-            context.ports().network().send(peer, new RecoveryRequest(nonce));
+            SigningClaim claim = previousFence < 0 ? null : claims.findClaimForPeer(context.getOwnIndex(), peer);
+            context.ports().network().send(peer, new RecoveryRequest(nonce, claim));
         }
     }
 
@@ -193,6 +220,10 @@ public final class RecoveryProtocol {
             warnIfMarkBlocks(counted.size(), requiredCount);
             return;
         }
+        if (state == State.CLAIMING) {
+            startPass(State.COLLECTING, drawPassIntervalMillis());
+            return;
+        }
         state = State.PERMITTED;
         permittedMillis = context.getNowMillis();
         if (signing.isRecovering()) {
@@ -207,9 +238,16 @@ public final class RecoveryProtocol {
                 graph.getNewestRound(context.getOwnIndex()),
                 ownHeader == null ? 0 : ownHeader.getHeader().round());
         long fence = Math.max(Math.max(highestRound, graph.getStartRound()) + 1, ownRound);
-        if (ownRound <= previousFence) {
+        if (previousFence >= 0 && claims.findRivalClaim() != null) {
+            LOGGER.warn("another process with this validator's keys is recovering too; this one waits for it");
             previousFence = -1;
-            signing.setFence(fence);
+            // The other process finishes its own wait and signs within this time.
+            startPass(State.COLLECTING, MAX_PASS_INTERVAL_MILLIS + drawPassIntervalMillis());
+            return;
+        }
+        if (ownRound <= previousFence) {
+            signing.setFence(Math.max(fence, previousFence));
+            previousFence = -1;
             return;
         }
         if (previousFence >= 0) {
@@ -217,8 +255,40 @@ public final class RecoveryProtocol {
                     "another process with this validator's keys has signed round={}; this one signs nothing until it has stopped",
                     ownRound);
         }
-        previousFence = fence;
-        startPass(State.COLLECTING, random.nextLong(MIN_PASS_INTERVAL_MILLIS, MAX_PASS_INTERVAL_MILLIS));
+        previousFence = claims.createClaim(fence);
+        startPass(State.CLAIMING, 0);
+        // No request leaves before the claim is durable.
+        passStartMillis = Long.MAX_VALUE;
+        long claimNonce = nonce;
+        context.ports().store().requestSync(() -> {
+            if (nonce == claimNonce) {
+                startPass(State.CLAIMING, 0);
+            }
+        });
+    }
+
+    private long drawPassIntervalMillis() {
+        return random.nextLong(MIN_PASS_INTERVAL_MILLIS, MAX_PASS_INTERVAL_MILLIS);
+    }
+
+    /** A recovered validator ignores a claim that its fence covers: a process before its own made that one. */
+    private void checkRivalClaim() {
+        SigningClaim rival = claims.findRivalClaim();
+        if (rival != null
+                && !signing.isRecovering()
+                && rival.round() + CLAIM_LIFETIME_ROUNDS > signing.getLastRound()
+                && (signing.getMode() == SigningState.Mode.FENCED || rival.round() > signing.getFence())) {
+            LOGGER.warn(
+                    "another process with this validator's keys has recovered up to round={}; this one signs nothing until it has stopped",
+                    rival.round());
+            restartRecovery();
+        }
+    }
+
+    private void restartRecovery() {
+        signing.startRecovering();
+        previousFence = -1;
+        startPass(State.COLLECTING, 0);
     }
 
     private void warnIfMarkBlocks(int replyCount, int requiredCount) {
@@ -246,8 +316,7 @@ public final class RecoveryProtocol {
             LOGGER.warn(
                     "this validator's keys signed round={}, which its log lacks: the data directory is stale, or another process uses the keys",
                     round);
-            signing.startRecovering();
-            startPass(State.COLLECTING, 0);
+            restartRecovery();
         }
     }
 }

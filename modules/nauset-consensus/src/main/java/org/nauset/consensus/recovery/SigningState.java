@@ -2,6 +2,7 @@ package org.nauset.consensus.recovery;
 
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SafetyRecordKeys;
+import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.ByteReader;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * SIGNING -> MARKED, and back  an operator sets or removes the mark
- * any state -> RECOVERING      the record is missing, or a peer showed an unknown own unit
+ * any state -> RECOVERING      the record is missing, or there is evidence of an unknown own unit or process
  * MARKED, RECOVERING -> FENCED recovery has found the highest round that this validator can have signed
  * FENCED -> SIGNING            the first unit above the fence is signed
  * </pre>
@@ -178,6 +179,15 @@ public final class SigningState {
         return getMode() != Mode.RECOVERING && round > content.round();
     }
 
+    boolean isAboveRecord(SigningWitness.SignedRound signed) {
+        return getMode() != Mode.RECOVERING
+                && signed.isAfter(new SigningWitness.SignedRound(content.epoch(), content.round()));
+    }
+
+    long getFence() {
+        return content.fence();
+    }
+
     Mode getMode() {
         return content.mode();
     }
@@ -187,8 +197,10 @@ public final class SigningState {
         return content.header();
     }
 
+    /** Nothing else would sync the record, and after a kill the operator could then remove the mark of a stale disk. */
     void startRecovering() {
         setContent(content.withoutRecord());
+        store.requestSync(() -> {});
     }
 
     void setFence(long round) {

@@ -71,6 +71,13 @@ class PeerMessageTest {
         assertRejected(new Alert(0, List.of(foreignUnit)), "validatorIndex=4");
         assertRejected(new Alert(0, List.of(unit, new UnitReference(1, 1, Digest.ZERO))), "alertRound=1");
         assertRejected(new Alert(0, List.of(unit, unit)), "alertRound=1");
+        assertRejected(
+                new RecoveryReply(
+                        0,
+                        null,
+                        null,
+                        SigningClaim.sign(SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), 0, 5, 1)),
+                "signature of the claim");
         assertRejected(new ForkProofMessage(new ForkProof(header, header)), "two digests");
         assertRejected(
                 new RecoveryReply(

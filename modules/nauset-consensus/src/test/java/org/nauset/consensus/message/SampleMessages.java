@@ -71,6 +71,9 @@ public final class SampleMessages {
                         random.nextLong(),
                         random.nextBoolean() ? samples.createSignedHeader() : null,
                         random.nextBoolean() ? samples.createSignedHeader() : null);
+            case CLAIM_REQUEST -> new RecoveryRequest(random.nextLong(), createClaim(samples));
+            case CLAIM_REPLY ->
+                new RecoveryReply(random.nextLong(), null, samples.createSignedHeader(), createClaim(samples));
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());
             case ALERT -> alert;
             case VARIANT_ALERT -> variantAlert;
@@ -108,6 +111,15 @@ public final class SampleMessages {
                         random.nextBoolean() ? samples.createCheckpoint() : null,
                         samples.createBytes(random.nextInt(40)));
         };
+    }
+
+    private static SigningClaim createClaim(SampleValues samples) {
+        return SigningClaim.sign(
+                SampleValues.CONTEXT,
+                SampleValues.VALIDATOR_KEYS.get(1),
+                1,
+                samples.createCounter(),
+                samples.createCounter());
     }
 
     private static BlockReply.Part createPart(SampleValues samples) {

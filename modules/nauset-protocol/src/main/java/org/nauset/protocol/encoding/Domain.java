@@ -30,7 +30,9 @@ public enum Domain {
     CONTROL_BATCH("control-batch"),
     DEALING("dealing"),
     DEALING_REQUEST("dealing-request"),
-    COMMITMENTS("commitments");
+    COMMITMENTS("commitments"),
+    SIGNING_CLAIM("signing-claim"),
+    SIGNED_ROUND("signed-round");
 
     @SuppressWarnings("ImmutableEnumChecker") // Bytes is immutable.
     private final Bytes tag;

@@ -33,6 +33,7 @@ public final class DirectorySecretStore implements SecretStore {
     public List<String> listNames() {
         try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> String.valueOf(file.getFileName()))
+                    .filter(name -> !name.equals(FileSigningWitness.FILE_NAME))
                     .sorted()
                     .toList();
         } catch (NoSuchFileException _) {

@@ -37,6 +37,7 @@ import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.api.EpochService;
 import org.nauset.validator.config.DirectorySecretStore;
+import org.nauset.validator.config.FileSigningWitness;
 import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
@@ -119,6 +120,10 @@ final class ValidatorAssembly {
                 transport,
                 store,
                 secretStore,
+                new FileSigningWitness(
+                        config.credentials().epochKeyDirectory(),
+                        signingContext.clusterId(),
+                        createStoreExecutor("witness", 1)),
                 submissions,
                 block -> Objects.requireNonNull(apiServer).handleCertifiedBlock(block),
                 (cluster, committeeIndex) -> {

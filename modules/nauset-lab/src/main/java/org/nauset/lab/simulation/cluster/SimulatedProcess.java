@@ -168,6 +168,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 new FilteredMemberNetwork(cluster.network.createMemberPort(index), resharingFilter),
                 store,
                 secretStore,
+                validator.getWitness(),
                 validator.isHonest() ? new CheckedEnvelopeQueue(queue, index) : queue,
                 monitor::handleCertifiedBlock,
                 this::handleEpochStart);

@@ -42,6 +42,7 @@ public final class SimulatedValidator {
     private final ValidatorOptions options;
     private final ValidatorDisk disk;
     private final SimulatedSecretStore secretStore;
+    private final SimulatedWitness witness = new SimulatedWitness();
     private final @Nullable SharePair genesisShares;
     private @Nullable SimulatedProcess process;
     private @Nullable Runnable unitTrigger;
@@ -77,6 +78,10 @@ public final class SimulatedValidator {
 
     public SimulatedSecretStore getSecretStore() {
         return secretStore;
+    }
+
+    public SimulatedWitness getWitness() {
+        return witness;
     }
 
     public long getHighestSentRound() {
@@ -177,6 +182,7 @@ public final class SimulatedValidator {
         secretStore.listNames().forEach(name -> backup.put(name, Objects.requireNonNull(secretStore.readSecret(name))));
         return () -> {
             hasLostSecrets = true;
+            witness.eraseRound();
             secretStore.listNames().forEach(secretStore::eraseSecret);
             backup.forEach(secretStore::writeSecret);
         };

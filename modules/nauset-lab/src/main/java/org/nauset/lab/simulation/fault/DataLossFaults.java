@@ -51,15 +51,16 @@ final class DataLossFaults {
         });
     }
 
-    /** Takes a backup now and restores it later. The operator omits the mark only where peers must reveal it. */
+    /** Takes a backup now and restores it later. The operator omits the mark only where the key directory or peers must reveal it. */
     void injectRollback() {
         SimulatedValidator validator = drawValidator();
         SimulatedProcess process = validator.findProcess();
         CoreStatus status = process == null ? null : process.findStatus();
-        if (status == null || validator.isFaulty()) {
+        if (process == null || status == null || validator.isFaulty()) {
             return;
         }
         Runnable restore = validator.getDisk().createBackup();
+        int backupEpoch = process.getEpochStatus().epoch().getNumber();
         period.scheduleFault(period.drawDurationMicros(), () -> {
             if (!canLoseData(validator)) {
                 return;
@@ -67,20 +68,27 @@ final class DataLossFaults {
             // Any q - 1 repliers include one of f + 1 holders.
             // They show only the units of their epoch.
             ChangeChecker changes = cluster.getLedger().getChanges();
-            long holderCount = changes.getCommittee().epoch() > 0
+            int committeeIndex = changes.getCommittee().findCommitteeIndex(validator.getIndex());
+            long holderCount = changes.getCommittee().epoch() != backupEpoch || committeeIndex < 0
                     ? 0
                     : cluster.getCheckers(changes.getEpochs().getNewest())
                             .signing()
-                            .countHolders(validator.getIndex(), status.lastSignedRound());
-            boolean isDetectable = holderCount > cluster.getGenesis().getFaultBound()
+                            .countHolders(committeeIndex, status.lastSignedRound());
+            boolean isDetectable = holderCount > changes.getCommittee().getFaultBound()
                     && cluster.listValidators(peer -> peer.getDisk().isCorrupted())
                             .isEmpty();
-            if (isDetectable && context.random().drawBoolean(0.7)) {
+            if (isDetectable && context.random().drawBoolean(0.5)) {
                 unmarkedValidator = validator;
+                replaceDisk(validator, "unmarked_machine_rollbacks", () -> {
+                    restore.run();
+                    validator.getWitness().eraseRound();
+                });
+            } else if (!validator.hasStaleDisk() && context.random().nextBoolean()) {
                 replaceDisk(validator, "unmarked_rollbacks", restore);
             } else {
                 replaceDisk(validator, "marked_rollbacks", () -> {
                     restore.run();
+                    validator.getWitness().eraseRound();
                     validator.getDisk().markRecovering();
                 });
             }

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.consensus.message.RecoveryReply;
+import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.SigningClaim;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.scenario.Fault;
@@ -62,6 +66,125 @@ class SigningPermissionTest {
 
         assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
         assertThat(cluster.getEventCount("mutings")).isZero();
+    }
+
+    /** The other instance may sign at any moment, and this one would not see its unit in time. */
+    @Test
+    void firstInstanceDoesNotSignAfterAnotherHasFinishedItsRecovery() {
+        cluster.limitRounds(INDEX, 0);
+        cluster.runFor(200);
+        long round = cluster.getStatus(INDEX).lastSignedRound();
+        cluster.stopValidator(INDEX);
+        Runnable restoreFirstDisk = cluster.getValidator(INDEX).getDisk().createBackup();
+        cluster.wipeDisk(INDEX);
+        cluster.startValidator(INDEX);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(INDEX).lastSignedRound() > 0);
+
+        cluster.stopValidator(INDEX);
+        restoreFirstDisk.run();
+        cluster.resumeRounds();
+        cluster.startValidator(INDEX);
+        cluster.runFor(4000);
+
+        assertThat(cluster.getValidator(INDEX).getHighestSentRound()).isLessThanOrEqualTo(round);
+        assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+        cluster.waitUntil("a unit", () -> cluster.getStatus(INDEX).phase() == CoreStatus.Phase.ACTIVE);
+    }
+
+    @Test
+    void recoveringInstanceYieldsToALaterClaim() {
+        cluster.replaceDisk(INDEX);
+        cluster.runFor(3000);
+
+        otherInstance.network.broadcast(new RecoveryRequest(
+                1,
+                SigningClaim.sign(
+                        cluster.getSigningContext(),
+                        cluster.keys.validatorKeys().get(INDEX).validatorKey(),
+                        INDEX,
+                        cluster.getStatus(0).quorumRound() + 1,
+                        1)));
+        cluster.runFor(10_000);
+
+        assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
+        cluster.waitUntil("a unit", () -> cluster.getStatus(INDEX).phase() == CoreStatus.Phase.ACTIVE);
+    }
+
+    @Test
+    void markCanBeRemovedAfterTheMarkedDiskHasMadeAClaim() {
+        cluster.stopValidator(0);
+        cluster.getValidator(0).getDisk().markRecovering();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+        cluster.stopValidator(1);
+
+        cluster.stopValidator(0);
+        cluster.getValidator(0).getDisk().removeMark();
+        cluster.startValidator(0);
+
+        cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void unmarkedBackupDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds() {
+        restoreBackupWithoutTheNewestUnit(() -> {});
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    /** Nothing distinguishes it from a restart (journal/bug-unmarked-rollback-fork.md). */
+    @Test
+    @ExpectedToFail("a rollback of the data directory together with the key directory leaves no evidence")
+    void unmarkedMachineSnapshotDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds() {
+        restoreBackupWithoutTheNewestUnit(cluster.getValidator(0).getWitness()::eraseRound);
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    @Test
+    void staleDiskStaysKnownAfterAPowerLossInAStoppedCluster() {
+        ValidatorDisk disk = cluster.getValidator(0).getDisk();
+        cluster.pauseRounds();
+        Runnable restoreBackup = disk.createBackup();
+        cluster.resumeRounds();
+        cluster.waitForHeight(20);
+        cluster.stopValidator(1);
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        restoreBackup.run();
+        cluster.getValidator(0).getWitness().eraseRound();
+        disk.markRecovering();
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && !(delivery.message() instanceof RecoveryReply));
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+
+        cluster.stopValidator(0);
+        disk.losePower();
+        disk.removeMark();
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0);
+        cluster.startValidator(0);
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    private void restoreBackupWithoutTheNewestUnit(Runnable restoreKeyDirectory) {
+        long round = cluster.pauseRounds();
+        Runnable restoreBackup = cluster.getValidator(0).getDisk().createBackup();
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0 && delivery.recipient() != INDEX);
+        cluster.limitRounds(0, round + 1);
+        cluster.runFor(200);
+        assertThat(cluster.getStatus(INDEX).newestRounds().getFirst()).isEqualTo(round + 1);
+        cluster.stopValidator(INDEX);
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        restoreBackup.run();
+        restoreKeyDirectory.run();
+        cluster.runFor(100);
+
+        cluster.dropDeliveries(_ -> false);
+        cluster.resumeRounds();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
     }
 
     @Test

@@ -42,6 +42,9 @@ export class RefusalError extends Error {
 }
 
 export class ValidatorConnection {
+  /** They have no deadline, and closing the gRPC client does not end started calls. */
+  private readonly entryStreams = new Set<grpc.ClientReadableStream<EntryChunk>>();
+
   private constructor(
     private readonly genesis: Genesis,
     private readonly credentials: Credentials,
@@ -144,6 +147,7 @@ export class ValidatorConnection {
   async *readEntries(fromPosition: bigint, timeoutMillis = PROBE_TIMEOUT_MILLIS): AsyncGenerator<Entry> {
     const chunks = this.openStream<EntryChunk>("ReadEntries", { fromPosition: `${fromPosition}` }, {});
     const abort = new AbortController();
+    this.entryStreams.add(chunks);
     let progressCount = 0;
     // An idle cluster and a dropped connection both send nothing.
     const probeTimer = setInterval(() => {
@@ -168,10 +172,13 @@ export class ValidatorConnection {
       clearInterval(probeTimer);
       abort.abort();
       chunks.cancel();
+      this.entryStreams.delete(chunks);
     }
   }
 
+  /** Makes readEntries fail. Other calls in progress run until their deadline. */
   close(): void {
+    this.entryStreams.forEach((stream) => stream.cancel());
     this.client.close();
   }
 

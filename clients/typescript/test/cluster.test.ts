@@ -139,6 +139,18 @@ test("keeps reading after a consumer has blocked the event loop beyond a probe's
   await entries.return(undefined);
 });
 
+test("ends a waiting reader when its connection is closed", OPTIONS, async (context) => {
+  const gateway = await openConnection(context, gatewayCredentials, 0);
+  const [receipt] = await gateway.submitPayloads(await gateway.getGatewayCursor(), [Buffer.from("pay A 10")]);
+  const reader = await openConnection(context, readerCredentials, 0);
+  const entries = reader.readEntries(receipt!.position);
+  await entries.next();
+  const failure = assert.rejects(entries.next(), /CANCELLED/);
+  reader.close();
+  await gateway.submitPayloads(await gateway.getGatewayCursor(), [Buffer.from("pay B 20")]);
+  await failure;
+});
+
 test("reports a refused envelope and an unenrolled key", OPTIONS, async (context) => {
   const gateway = await openConnection(context, gatewayCredentials, 0);
   const oversizedPayload = Buffer.alloc(genesis.document.parameters.max_payload_bytes + 1);

@@ -113,7 +113,7 @@ final class LineSubmitter {
             }
             lineNumber = line.lineNumber();
             Outcome outcome = waitForOutcome(line);
-            if (outcome == null) {
+            if (outcome == null || (outcome.status() == Outcome.Status.FINAL && !confirmOwnership(outcome))) {
                 return;
             }
             if (outcome.status() == Outcome.Status.FINAL) {
@@ -151,6 +151,21 @@ final class LineSubmitter {
             stopSubmitting(CommandRunner.describeFailure(e));
         }
         return null;
+    }
+
+    /** Returns false, and stops submitting, if the entry may be another process's equal payload. */
+    private boolean confirmOwnership(Outcome outcome) throws InterruptedException {
+        long ordinal = outcome.receipt().leaf().ordinal();
+        if (!claim.isOwned(ordinal)) {
+            flushOutput();
+        }
+        try {
+            claim.confirmOwnership(ordinal, timeout);
+            return true;
+        } catch (ClientException e) {
+            stopSubmitting(CommandRunner.describeFailure(e));
+            return false;
+        }
     }
 
     private void flushOutput() {
@@ -241,7 +256,10 @@ final class LineSubmitter {
     /** Prints the failure once, and returns whether there is one. */
     private synchronized boolean reportFailure() {
         if (report.hasFailed() && !isReported) {
-            CommandRunner.printError("nauset", report.formatFailure());
+            CommandRunner.printError(
+                    "nauset",
+                    report.formatFailure(
+                            outcome -> claim.isOwned(outcome.receipt().leaf().ordinal())));
         }
         isReported = true;
         return report.hasFailed();

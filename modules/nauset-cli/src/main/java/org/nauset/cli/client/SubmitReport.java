@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
 
@@ -39,11 +40,16 @@ final class SubmitReport {
         return lastLineNumber;
     }
 
-    /** The causes, and the present state of each run of unprinted lines. */
-    String formatFailure() {
+    /**
+     * The causes, and the present state of each run of unprinted lines.
+     *
+     * @param isOwn whether a final entry is known to be this process's
+     */
+    String formatFailure(Predicate<Outcome> isOwn) {
         List<String> parts = new ArrayList<>(causes);
         List<SubmittedLine> lines = List.copyOf(unprintedLines);
-        List<String> states = lines.stream().map(SubmitReport::describeState).toList();
+        List<String> states =
+                lines.stream().map(line -> describeState(line, isOwn)).toList();
         int startIndex = 0;
         for (int index = 0; index < lines.size(); index++) {
             // Printed lines have left the list, so its neighbours need not be neighbours in the input.
@@ -68,12 +74,15 @@ final class SubmitReport {
         return String.join("; ", parts);
     }
 
-    private static String describeState(SubmittedLine line) {
+    private static String describeState(SubmittedLine line, Predicate<Outcome> isOwn) {
         Future<Outcome> outcome = line.submission().outcome();
         if (outcome.state() != Future.State.SUCCESS) {
             return "may still become final";
         }
         Outcome.Status status = outcome.resultNow().status();
+        if (status == Outcome.Status.FINAL && !isOwn.test(outcome.resultNow())) {
+            return "are final, unless another process with this gateway key has submitted equal lines under those numbers";
+        }
         return status == Outcome.Status.FINAL
                 ? "are final, but their receipts may be missing from the output"
                 : "will never be final (" + status + ")";

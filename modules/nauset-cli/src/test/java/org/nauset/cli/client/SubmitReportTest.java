@@ -3,6 +3,7 @@ package org.nauset.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.cli.client.SubmitReport.SubmittedLine;
@@ -22,11 +23,19 @@ class SubmitReportTest {
         report.addLine(createLine(5, 13, status));
         report.markPrinted(finalLine);
 
-        assertThat(report.formatFailure().split("; "))
+        assertThat(report.formatFailure(outcome -> true).split("; "))
                 .containsExactly(
                         "lines 1 to 3, from sequence=10, will never be final (" + status + ")",
                         "lines 5 to 5, from sequence=13, will never be final (" + status + ")",
                         "nothing after line 5 was submitted");
+    }
+
+    @Test
+    void qualifiesAFinalLineThatMayBeFromAnotherProcess() {
+        SubmitReport report = new SubmitReport();
+        report.addLine(createLine(1, 10, Outcome.Status.FINAL));
+
+        assertThat(report.formatFailure(outcome -> false)).contains("are final, unless another process");
     }
 
     private static SubmittedLine createLine(long lineNumber, long sequence, Outcome.Status status) {

@@ -3,7 +3,9 @@ package org.nauset.client.gateway;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,8 +45,6 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     private static final long STALL_REPORT_MILLIS = 10_000;
 
-    private record Request(PendingInstruction instruction, boolean isCancellation) {}
-
     private final GatewayPorts ports;
     private final Digest gatewayId;
     private final long minFlushIntervalMillis;
@@ -58,6 +58,10 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private final Consumer<Receipt> receiptListener;
     private final Router router;
     private final EnvelopeBatcher batcher;
+
+    /** Null for an unordered gateway. */
+    private final @Nullable RequestSorter sorter;
+
     private final ReceiptLookups lookups;
     private final InFlightLimit inFlightLimit;
     private final ErrorTally errors;
@@ -80,6 +84,15 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     /** The requests that wait for the history check. */
     private List<Request> heldRequests = new ArrayList<>();
+
+    /**
+     * By sequence number, the repeats that are signed only if their lookup does not decide them. The envelope of a final
+     * number gets no reply, so it would fill the links' windows and make them late.
+     */
+    private final Map<Long, Request> deferredRequests = new TreeMap<>();
+
+    /** True once a validator has denied a number that another has reported as final. */
+    private boolean hasContradictedHint;
 
     /** The highest claim of any link that all lower numbers are final; -1 until a validator has answered. */
     private long hintedOpenSequence = -1;
@@ -112,6 +125,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         stallReportMillis = startMillis;
         batcher = new EnvelopeBatcher(gatewayId, settings, ports.getCommittee().parameters());
         inFlightLimit = new InFlightLimit(ports.getCommittee().parameters(), startMillis);
+        sorter = settings.isOrdered() ? new RequestSorter(firstSequence) : null;
         lookups = new ReceiptLookups(ports, this);
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
         streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + countEnrolments();
@@ -182,8 +196,12 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
         errors.recordAuthentication(validatorIndex);
+        boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
                 Math.max(Math.max(0, hintedOpenSequence), status == null ? 0 : status.getLowestOpenSequence());
+        if (isFirstStatus && !deferredRequests.isEmpty()) {
+            reviewDeferredRequests();
+        }
     }
 
     @Override
@@ -196,6 +214,9 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         // Removed first, so that a close on another thread cannot fail an outcome whose receipt the listener has.
         PendingInstruction instruction =
                 leaf.kind().isRegistration() ? null : removeInstruction(leaf.sequence(), receipt);
+        if (sorter != null && instruction == null && !leaf.kind().isRegistration()) {
+            sorter.recordSequence(leaf.sequence());
+        }
         ClientException failure = leaf.ordinal() >= firstOrdinal ? callListener(receipt) : null;
         if (instruction != null && failure != null) {
             instruction.outcome.completeExceptionally(failure);
@@ -245,12 +266,26 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         PendingInstruction instruction =
                 leaf.ordinal() < router.getNextOrdinal() ? removeInstruction(leaf.sequence(), null) : null;
         if (instruction == null) {
+            // The envelope's timeout makes the router leave a source that withholds the receipt.
+            signDeferredRequest(leaf.sequence());
             return;
         }
         completeInstruction(instruction, receipt);
         if (!instruction.needsLookup && !hasSkippedReceipt) {
             hasSkippedReceipt = true;
             table.listSequences(open -> true, Integer.MAX_VALUE).forEach(lookups::addSequence);
+        }
+    }
+
+    @Override
+    public void handleFailedLookup(long sequence, ClientException error) {
+        boolean isContradiction = error.getCode() == ErrorCode.NOT_FOUND
+                && !hasContradictedHint
+                && deferredRequests.containsKey(sequence);
+        signDeferredRequest(sequence);
+        if (isContradiction) {
+            hasContradictedHint = true;
+            reviewDeferredRequests();
         }
     }
 
@@ -289,10 +324,9 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             taken = requests;
             requests = new ArrayList<>();
         }
-        signRequests(taken);
+        signRequests(sorter == null ? taken : sorter.sortRequests(taken, ports.getMillis()));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
     private void signRequests(List<Request> taken) {
         for (Request request : taken) {
             PendingInstruction instruction = request.instruction();
@@ -307,12 +341,53 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             if (instruction.needsLookup || (hasSkippedReceipt && instruction.sequence < hintedOpenSequence)) {
                 lookups.addSequence(instruction.sequence);
             }
-            if (request.isCancellation()) {
-                addCancellation(instruction);
+            if (isProbablyFinal(instruction)) {
+                deferredRequests.merge(
+                        instruction.sequence, request, (first, second) -> first.isCancellation() ? first : second);
             } else {
-                batcher.addInstruction(instruction);
+                addToBatch(request);
             }
         }
+        signBatches();
+    }
+
+    /** A repeated number from firstSequence on has had its receipt. For a lower one there are only hints. */
+    private boolean isProbablyFinal(PendingInstruction instruction) {
+        return instruction.needsLookup
+                && (instruction.sequence >= firstSequence
+                        || hintedOpenSequence < 0
+                        || (instruction.sequence < hintedOpenSequence && !hasContradictedHint));
+    }
+
+    private void reviewDeferredRequests() {
+        List<Request> released = deferredRequests.values().stream()
+                .filter(request -> !isProbablyFinal(request.instruction()))
+                .toList();
+        for (Request request : released) {
+            deferredRequests.remove(request.instruction().sequence);
+            addToBatch(request);
+        }
+        signBatches();
+    }
+
+    private void signDeferredRequest(long sequence) {
+        Request request = deferredRequests.remove(sequence);
+        if (request != null) {
+            addToBatch(request);
+            signBatches();
+        }
+    }
+
+    private void addToBatch(Request request) {
+        if (request.isCancellation()) {
+            batcher.addCancellation(request.instruction(), envelope -> releaseEnvelope(envelope, null));
+        } else {
+            batcher.addInstruction(request.instruction());
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+    private void signBatches() {
         List<PendingEnvelope> envelopes = batcher.takeEnvelopes();
         ports.signEnvelopes(List.copyOf(Lists.transform(envelopes, pending -> pending.envelope)))
                 .thenAccept(signed -> routeEnvelopes(envelopes, signed))
@@ -320,10 +395,6 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                     closeAfterFailure("signing or sending failed", failure);
                     return null;
                 });
-    }
-
-    private void addCancellation(PendingInstruction instruction) {
-        batcher.addCancellation(instruction, envelope -> releaseEnvelope(envelope, null));
     }
 
     private void routeEnvelopes(List<PendingEnvelope> envelopes, List<Envelope> signedEnvelopes) {
@@ -349,7 +420,13 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             }
             return;
         }
-        long dueMillis = Math.min(runHistoryCheck(nowMillis), router.runStep(heldRequests.size()));
+        long dueMillis =
+                Math.min(runHistoryCheck(nowMillis), router.runStep(heldRequests.size() + deferredRequests.size()));
+        if (sorter != null && nowMillis >= sorter.getDeadlineMillis()) {
+            scheduleTask(0, this::flushRequests);
+        } else if (sorter != null) {
+            dueMillis = Math.min(dueMillis, sorter.getDeadlineMillis());
+        }
         routerStatistics = router.createStatistics();
         long waitedMillis = Math.max(
                 hintedOpenSequence < 0 ? nowMillis - startMillis : router.getWaitedMillis(nowMillis),
@@ -470,6 +547,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private void handleRevocation(Receipt receipt) {
         revocation = receipt;
         stopSending();
+        deferredRequests.clear();
         lookups.recordRevocation(receipt.leaf().ordinal());
         for (PendingInstruction instruction : table.stopAdding(createRevocationError(receipt))) {
             // Below historyEndOrdinal, an entry with an assigned number is another process's.
@@ -503,6 +581,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         if (instruction != null) {
             inFlightLimit.recordOutcome(ports.getMillis());
             lookups.removeSequence(sequence);
+            deferredRequests.remove(sequence);
             if (instruction.envelope != null) {
                 releaseEnvelope(instruction.envelope, streamedReceipt);
             }

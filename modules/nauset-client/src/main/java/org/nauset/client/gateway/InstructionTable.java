@@ -58,7 +58,7 @@ final class InstructionTable {
             checkWindow(sequence);
             checkCapacity(sequence);
             return addInstruction(
-                    new PendingInstruction(sequence, payload, deadlineMillis, true, sequence < nextSequence));
+                    new PendingInstruction(sequence, payload, deadlineMillis, true, usedSequences.contains(sequence)));
         }
         if (!payload.equals(existing.payload) || deadlineMillis != existing.deadlineMillis) {
             throw new IllegalArgumentException(
@@ -74,8 +74,8 @@ final class InstructionTable {
         PendingInstruction existing = instructions.get(sequence);
         return existing != null
                 ? existing
-                : addInstruction(
-                        new PendingInstruction(sequence, null, Envelope.NO_DEADLINE, true, sequence < nextSequence));
+                : addInstruction(new PendingInstruction(
+                        sequence, null, Envelope.NO_DEADLINE, true, usedSequences.contains(sequence)));
     }
 
     synchronized PendingInstruction addInstruction(PendingInstruction instruction) {

@@ -24,6 +24,9 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     interface Listener {
         void handleFoundReceipt(Receipt receipt);
 
+        /** One validator has denied the number, or the lookup has been dropped after its error. */
+        void handleFailedLookup(long sequence, ClientException error);
+
         void handlePrunedReceipt(long sequence, ClientException error);
 
         /** An honest validator that has the gateway's revocation has no entry with this number. */
@@ -253,6 +256,10 @@ final class ReceiptLookups implements GatewayConnection.Listener {
             listener.handleUnusedSequence(sequence);
         } else if (evidence.errors == null && revocationOrdinal < 0) {
             removeSequence(sequence);
+            listener.handleFailedLookup(sequence, error);
+        } else if (code == ErrorCode.NOT_FOUND) {
+            // The PRUNED may have been a lie.
+            listener.handleFailedLookup(sequence, error);
         }
     }
 

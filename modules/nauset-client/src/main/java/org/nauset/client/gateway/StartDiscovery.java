@@ -1,9 +1,12 @@
 package org.nauset.client.gateway;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,12 +38,13 @@ import org.nauset.protocol.grpc.NausetGrpc;
 
 /**
  * Derives a gateway's start from validators of which f may lie. Of a quorum's hints, the (f + 1)-th highest is at most
- * an honest one, so it skips nothing. Anything higher counts only with a verified receipt.
+ * an honest one, so it skips nothing. A higher number counts as final with a verified receipt, or the claims of f + 1 validators.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks queue both results and failures.
 final class StartDiscovery implements AutoCloseable {
     private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(2);
     private static final long RETRY_DELAY_MILLIS = 250;
+    private static final Duration FAILED_SCAN_DELAY = Duration.ofMillis(20);
     /** Parallel GetReceipt calls; below the validators' limit of streams per connection. */
     private static final int SCAN_BATCH_SIZE = 8;
 
@@ -52,7 +56,30 @@ final class StartDiscovery implements AutoCloseable {
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
 
-    private record Hint(ValidatorConnection connection, GatewayStatus status) {}
+    private static final class Hint {
+        final ValidatorConnection connection;
+        final GatewayStatus status;
+
+        /** From the lowest open number. Empty if the validator has no gap, or is too old to list its final numbers. */
+        final BitSet finalOffsets;
+
+        /** How long the scan has waited for this validator. */
+        long scanNanos;
+
+        /** The number that the scan asks it for next. */
+        long scanSequence;
+
+        Hint(ValidatorConnection connection, GatewayStatus status) {
+            this.connection = connection;
+            this.status = status;
+            finalOffsets = BitSet.valueOf(status.getFinalSequences().asReadOnlyByteBuffer());
+        }
+
+        boolean claimsFinal(long sequence) {
+            long offset = sequence - Math.max(0, status.getLowestOpenSequence());
+            return offset < 0 || (offset < finalOffsets.length() && finalOffsets.get((int) offset));
+        }
+    }
 
     private record Reply(ValidatorConnection connection, CompletableFuture<GatewayStatus> status) {}
 
@@ -67,7 +94,7 @@ final class StartDiscovery implements AutoCloseable {
 
     GatewayStart discoverStart() {
         List<Hint> hints = collectHints();
-        if (hints.stream().filter(hint -> hint.status().getIsRevoked()).count() > committee.getFaultBound()) {
+        if (hints.stream().filter(hint -> hint.status.getIsRevoked()).count() > committee.getFaultBound()) {
             throw new ClientException(ErrorCode.REVOKED, "gateway=" + credentials.getClientId() + " is revoked");
         }
         long openSequence = selectHint(hints, GatewayStatus::getLowestOpenSequence);
@@ -132,7 +159,7 @@ final class StartDiscovery implements AutoCloseable {
         connections.put(validatorIndex, connection);
         CompletableFuture<GatewayStatus> status = connection.callUnary(
                 NausetGrpc.getGetGatewayStatusMethod(),
-                GetGatewayStatusRequest.getDefaultInstance(),
+                GetGatewayStatusRequest.newBuilder().setListFinalSequences(true).build(),
                 Duration.ofNanos(deadlineNanos - System.nanoTime()));
         status.whenComplete((result, failure) -> replies.add(new Reply(connection, status)));
     }
@@ -148,40 +175,55 @@ final class StartDiscovery implements AutoCloseable {
 
     private long selectHint(List<Hint> hints, Function<GatewayStatus, Long> field) {
         return hints.stream()
-                .map(hint -> field.apply(hint.status()))
+                .map(hint -> field.apply(hint.status))
                 .sorted(Comparator.reverseOrder())
                 .toList()
                 .get(committee.getFaultBound());
     }
 
-    /** Finds expectedCount final sequence numbers from openSequence upward, at one validator after another. */
+    /** Finds expectedCount final sequence numbers from openSequence upward: those that f + 1 validators list, and then by receipts. */
     private NavigableSet<Long> findFinalSequences(
             List<Hint> hints, long openSequence, long expectedCount, long nextOrdinal) {
-        NavigableSet<Long> sequences = new TreeSet<>();
-        long endSequence = openSequence + expectedCount + committee.parameters().sequenceWindow();
+        long endSequence = openSequence
+                + (expectedCount <= 0
+                        ? 0
+                        : expectedCount + committee.parameters().sequenceWindow());
+        NavigableSet<Long> sequences = LongStream.range(openSequence, endSequence)
+                .filter(sequence -> hints.stream()
+                                .filter(hint -> hint.claimsFinal(sequence))
+                                .count()
+                        > committee.getFaultBound())
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
         List<Hint> sources = new ArrayList<>(hints);
-        sources.removeIf(hint -> hint.status().getNextOrdinal() < nextOrdinal);
-        // Passes of doubling length keep a validator that denies its receipts from using up the timeout.
-        for (long scanLength = SCAN_BATCH_SIZE; sequences.size() < expectedCount; scanLength *= 2) {
-            for (Hint source : sources) {
-                long sequence = openSequence;
-                while (sequences.size() < expectedCount
-                        && sequence < Math.min(endSequence, openSequence + scanLength)) {
-                    checkDeadline(expectedCount - sequences.size());
-                    List<CompletableFuture<Long>> lookups = LongStream.range(sequence, sequence + SCAN_BATCH_SIZE)
-                            .filter(candidate -> !sequences.contains(candidate))
-                            .mapToObj(candidate -> proveFinal(source, candidate)
-                                    .exceptionallyCompose(failure -> isPruned(failure)
-                                            ? confirmPruned(hints, candidate)
-                                            : CompletableFuture.failedFuture(failure)))
-                            .toList();
-                    if (!addFinalSequences(lookups, sequences)) {
-                        break;
-                    }
-                    sequence += SCAN_BATCH_SIZE;
-                }
+        sources.removeIf(hint -> hint.status.getNextOrdinal() < nextOrdinal);
+        while (sequences.size() < expectedCount) {
+            checkDeadline(expectedCount - sequences.size());
+            // Equal shares of the time keep a validator that denies its receipts, or answers slowly, from using up the
+            // timeout.
+            Hint source = Collections.min(sources, Comparator.comparingLong(hint -> hint.scanNanos));
+            long startNanos = System.nanoTime();
+            List<Long> candidates = LongStream.range(Math.max(openSequence, source.scanSequence), endSequence)
+                    .filter(sequence -> !sequences.contains(sequence)
+                            && (source.finalOffsets.isEmpty() || source.claimsFinal(sequence)))
+                    .limit(SCAN_BATCH_SIZE)
+                    .boxed()
+                    .toList();
+            List<CompletableFuture<Long>> lookups = candidates.stream()
+                    .map(candidate -> proveFinal(source, candidate)
+                            .exceptionallyCompose(failure -> isPruned(failure)
+                                    ? confirmPruned(hints, candidate)
+                                    : CompletableFuture.failedFuture(failure)))
+                    .toList();
+            boolean isUseful = addFinalSequences(lookups, sequences) && !candidates.isEmpty();
+            if (isUseful) {
+                source.scanSequence = candidates.get(candidates.size() - 1) + 1;
+            } else {
+                source.scanSequence = candidates.isEmpty() ? openSequence : candidates.get(0);
+                source.scanNanos += PROOF_TIMEOUT.toNanos();
+                Uninterruptibles.sleepUninterruptibly(FAILED_SCAN_DELAY);
             }
-            scanLength = Math.min(scanLength, endSequence - openSequence);
+            source.scanNanos += System.nanoTime() - startNanos;
         }
         return sequences;
     }
@@ -189,15 +231,15 @@ final class StartDiscovery implements AutoCloseable {
     /** A block that the last process saw may be known to only one of the honest validators that replied. */
     private void addProvenHints(List<Hint> hints, long openSequence, Set<Long> finalSequences) {
         List<CompletableFuture<Long>> lookups = hints.stream()
-                .filter(hint -> hint.status().getLowestOpenSequence() > openSequence)
-                .map(hint -> proveFinal(hint, hint.status().getLowestOpenSequence() - 1))
+                .filter(hint -> hint.status.getLowestOpenSequence() > openSequence)
+                .map(hint -> proveFinal(hint, hint.status.getLowestOpenSequence() - 1))
                 .toList();
         addFinalSequences(lookups, finalSequences);
     }
 
     /** Completes with sequence if the validator has its receipt. */
     private CompletableFuture<Long> proveFinal(Hint hint, long sequence) {
-        return hint.connection()
+        return hint.connection
                 .requestReceipt(context, credentials.getClientId(), sequence, PROOF_TIMEOUT)
                 .thenApply(receipt -> sequence);
     }
@@ -240,7 +282,7 @@ final class StartDiscovery implements AutoCloseable {
     }
 
     private void checkDeadline(long missingCount) {
-        if (deadlineNanos - System.nanoTime() <= 0) {
+        if (deadlineNanos - System.nanoTime() <= 0 || Thread.currentThread().isInterrupted()) {
             throw new ClientException(
                     ErrorCode.UNAVAILABLE,
                     "missingReceiptCount=" + missingCount + " above the gateway's lowest gap within the timeout");

@@ -1,5 +1,6 @@
 package org.nauset.client.fake;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -16,6 +17,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -83,6 +85,17 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     private final AtomicInteger envelopeCount = new AtomicInteger();
     private final Server server;
+    private final AtomicInteger lookupCount = new AtomicInteger();
+
+    /** False for a validator of an earlier release. */
+    public volatile boolean listsFinalSequences = true;
+
+    /** What every claim is told. */
+    public volatile long contestedEndOrdinal;
+
+    /** Sent after each Submit request. */
+    public volatile List<SubmitResponse> extraResponses = List.of();
+
     private int queuedCount;
     private long reportedHeight;
     private int cutOffBlockCount;
@@ -167,6 +180,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         replyOnce(responses, () -> Optional.of(reply.build()));
     }
 
+    public int getLookupCount() {
+        return lookupCount.get();
+    }
+
     public int getEnvelopeCount() {
         return envelopeCount.get();
     }
@@ -189,6 +206,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     request.getEnvelopesList()
                             .forEach(
                                     encoded -> admitEnvelope(Envelope.decode(ApiMessages.toBytes(encoded)), responses));
+                    extraResponses.forEach(responses::onNext);
                     if (hasBacklog) {
                         responses.onNext(
                                 SubmitResponse.newBuilder().setHasBacklog(true).build());
@@ -256,6 +274,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getReceipt(GetReceiptRequest request, StreamObserver<ReceiptBatch> responses) {
+        lookupCount.incrementAndGet();
         if (rejectPruned(
                 responses, leaf -> !leaf.kind().isRegistration() && leaf.sequence() == request.getSequence())) {
             return;
@@ -282,6 +301,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                         .setLowestOpenSequence(findCaller().lowestOpenSequence + offset)
                                         .setNextOrdinal(findCaller().nextOrdinal + offset)
                                         .setIsRevoked(findCaller().isRevoked || offset > 0)
+                                        .setFinalSequences(
+                                                listsFinalSequences && request.getListFinalSequences()
+                                                        ? encodeFinalSequences()
+                                                        : ByteString.EMPTY)
+                                        .setContestedEndOrdinal(contestedEndOrdinal)
                                         .build()));
     }
 
@@ -385,6 +409,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             }
             return isPruned;
         }
+    }
+
+    private ByteString encodeFinalSequences() {
+        FakeLedger.ClientState gateway = findCaller();
+        BitSet offsets = new BitSet();
+        gateway.finalSequences.stream()
+                .filter(sequence -> sequence > gateway.lowestOpenSequence)
+                .forEach(sequence -> offsets.set((int) (sequence - gateway.lowestOpenSequence)));
+        return ByteString.copyFrom(offsets.toByteArray());
     }
 
     private FakeLedger.ClientState findCaller() {

@@ -41,6 +41,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
     private static final long STREAM_DELAY_MILLIS = 300;
 
     private final List<Receipt> receipts = new ArrayList<>();
+    private final List<Long> sentSequences = new ArrayList<>();
     private final Map<Integer, Fault> faults = new HashMap<>();
 
     /** The connections with a lower number deliver nothing any more. */
@@ -68,6 +69,11 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                 ordinal + 1L, Digest.ZERO, ordinal, 1, 0, Digest.ZERO, Digest.ZERO, getMillis(), Digest.ZERO, 0);
         receipts.add(new Receipt(
                 leaf, Bytes.EMPTY, new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES]))));
+    }
+
+    /** One element per copy of an envelope. */
+    public List<Long> listSentSequences() {
+        return List.copyOf(sentSequences);
     }
 
     public int getEntryCount() {
@@ -106,13 +112,14 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
             while (findReceipt(lowestOpenSequence).isPresent()) {
                 lowestOpenSequence++;
             }
+            long excess = getFault() == Fault.EXAGGERATING ? 1000 : 0;
             GatewayStatus status = switch (getFault()) {
                 case STALE -> null;
                 case DENYING, LAGGING -> GatewayStatus.getDefaultInstance();
                 default ->
                     GatewayStatus.newBuilder()
-                            .setLowestOpenSequence(lowestOpenSequence)
-                            .setNextOrdinal(receipts.size() + (getFault() == Fault.EXAGGERATING ? 1000L : 0))
+                            .setLowestOpenSequence(lowestOpenSequence + excess)
+                            .setNextOrdinal(receipts.size() + excess)
                             .build();
             };
             scheduleReply(1, () -> listener.handleStatus(status), listener::handleFailure);
@@ -120,6 +127,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
         @Override
         public void sendEnvelopes(List<Envelope> envelopes) {
+            envelopes.forEach(envelope -> sentSequences.add(envelope.getFirstSequence()));
             scheduleReply(
                     1,
                     () -> envelopes.forEach(envelope -> addEntry(

@@ -166,6 +166,44 @@ class GatewayHistoryTest {
         assertThatThrownBy(() -> gateway.submit(1, PAYLOAD)).hasMessageStartingWith("OVERLOADED");
     }
 
+    @Test
+    void sendsOnlyTheRepeatedNumbersThatAreOpen() {
+        addPayments(0, 100);
+        Gateway gateway = openGateway(new GatewayStart(100, 101, Map.of(), Set.of()));
+
+        for (int passIndex = 0; passIndex < 2; passIndex++) {
+            List<Submission> submissions = LongStream.range(0, 102)
+                    .mapToObj(sequence -> gateway.submit(sequence, PAYLOAD))
+                    .toList();
+            assertThat(runForStatuses(submissions)).containsOnly(Status.FINAL);
+        }
+
+        assertThat(ports.listSentSequences()).containsExactly(100L, 101L);
+    }
+
+    @Test
+    void sendsARepeatedNumberThatALiarReportsAsFinal() {
+        ports.setFault(Fault.EXAGGERATING, 0, 5);
+        Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
+
+        assertThat(runForStatuses(List.of(gateway.submit(0, PAYLOAD)))).containsExactly(Status.FINAL);
+    }
+
+    @Test
+    void sendsNoOrderedEnvelopeWhileALowerNumberIsBeingRecorded() {
+        Gateway gateway =
+                Gateway.open(ports, GatewaySettings.DEFAULTS.withOrdered(true), GatewayStart.FIRST_USE, receipt -> {});
+
+        gateway.submit(PAYLOAD, sequence -> {
+            gateway.submit(PAYLOAD);
+            ports.runUntil(500);
+        });
+        gateway.submit(3, PAYLOAD);
+        ports.runUntil(3000);
+
+        assertThat(ports.listSentSequences()).containsExactly(0L, 1L, 3L);
+    }
+
     @SuppressWarnings("unchecked")
     private static <E extends Throwable> void throwUndeclared(Throwable exception) throws E {
         throw (E) exception;

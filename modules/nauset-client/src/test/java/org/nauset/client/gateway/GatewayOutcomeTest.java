@@ -162,6 +162,7 @@ class GatewayOutcomeTest {
     @Test
     void discoversAGapBelowAPrunedReceipt() {
         submitAndPrune(0, 2);
+        cluster.getValidators().forEach(validator -> validator.listsFinalSequences = false);
 
         assertThat(discoverStart()).isEqualTo(new GatewayStart(2, 3, Map.of(), Set.of(1L)));
     }

@@ -249,8 +249,32 @@ class GatewayTest {
                 .filter(sequence -> sequence != 3)
                 .boxed()
                 .collect(Collectors.toSet());
+        for (boolean listsFinalSequences : List.of(true, false)) {
+            cluster.getValidators().forEach(validator -> validator.listsFinalSequences = listsFinalSequences);
+            assertThat(GatewayStart.discover(
+                            cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT))
+                    .isEqualTo(new GatewayStart(4, 21, Map.of(), gaps));
+        }
+    }
+
+    @Test
+    void discoversTheNumbersAboveAGapWithoutTheirReceipts() {
+        try (Gateway first = cluster.openGateway(0)) {
+            FakeCluster.assertAllFinal(LongStream.range(1, 200)
+                    .mapToObj(sequence -> first.submit(sequence, Bytes.EMPTY))
+                    .toList());
+        }
+        int lookupCount = countLookups();
+
         assertThat(GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT))
-                .isEqualTo(new GatewayStart(4, 21, Map.of(), gaps));
+                .isEqualTo(new GatewayStart(199, 200, Map.of(), Set.of(0L)));
+        assertThat(countLookups()).isEqualTo(lookupCount);
+    }
+
+    private int countLookups() {
+        return cluster.getValidators().stream()
+                .mapToInt(FakeValidator::getLookupCount)
+                .sum();
     }
 
     @Test

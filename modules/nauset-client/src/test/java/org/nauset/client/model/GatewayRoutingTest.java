@@ -157,11 +157,11 @@ class GatewayRoutingTest {
         assertThat(summary.unfinishedCount()).isZero();
     }
 
-    /** Each of 9,000 gateways needs a handshake with a quorum. The worst window has a p99 of 24 s. */
+    /** The limits of GATEWAY_RESTART. Each of 9,000 gateways needs a handshake with a quorum. The worst window has a p99 of 24 s. */
     @Test
     @ExpectedToFail
     void meetsTheLatencyTargetDuringTheHistoryChecksOfAllGateways() {
-        assertLatency(runScenario(Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK, Network.ATLANTIC), 3000, 3000);
+        assertLatency(runScenario(Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK, Network.ATLANTIC), 1000, 650);
     }
 
     @Test

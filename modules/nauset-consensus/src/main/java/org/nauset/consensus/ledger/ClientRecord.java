@@ -1,5 +1,6 @@
 package org.nauset.consensus.ledger;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
@@ -14,6 +15,8 @@ import org.nauset.protocol.genesis.ClientIdentity;
 
 /** The state of one gateway or reader. The consensus thread writes it; the public methods are thread-safe. */
 public final class ClientRecord {
+    private static final int MAX_LISTED_PREFIX_LENGTH = 1 << 16;
+
     private final Digest id;
     private final ClientIdentity identity;
     private final SignatureSchemes schemes;
@@ -69,6 +72,22 @@ public final class ClientRecord {
     /** The monitor of this object excludes changes to finalSequences. */
     public synchronized boolean isSequenceFinal(long sequence) {
         return isFinal(sequence);
+    }
+
+    /** Bit i is set if baseSequence + i is final. Empty if that earlier lowest open number is far below the present one. */
+    public synchronized BitSet listFinalSequences(long baseSequence) {
+        BitSet offsets = new BitSet();
+        if (lowestOpenSequence - baseSequence > MAX_LISTED_PREFIX_LENGTH) {
+            return offsets;
+        }
+        offsets.set(0, (int) (lowestOpenSequence - baseSequence));
+        if (finalSequences != null) {
+            finalSequences
+                    .listRanges()
+                    .forEach(run -> offsets.set(
+                            (int) (run.firstSequence() - baseSequence), (int) (run.endSequence() - baseSequence)));
+        }
+        return offsets;
     }
 
     boolean isFinal(long sequence) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.api.EpochMetadata;
@@ -139,10 +138,8 @@ final class AccessInterceptor implements ServerInterceptor {
         if (role != CallerRole.MEMBER && !allowsRevoked && context.isRevoked(session)) {
             throw new RefusalException(session.createRevokedError());
         }
-        ServiceStatus status = context.getStatus();
-        EpochStatus.Role ownRole = status.epoch().role();
-        if (rule.needsMembership() && (ownRole == EpochStatus.Role.JOINING || ownRole == EpochStatus.Role.RETIRED)) {
-            RefusalException.throwIfPresent(status.findRoleError());
+        if (rule.needsMembership()) {
+            authenticator.checkMembership();
         }
         CallSession.runAtEndOfCall(
                 resources.allocateSlot(rule.resource(), session.account(), session.connection())::release);

@@ -2,6 +2,7 @@ package org.nauset.validator.api;
 
 import io.grpc.Metadata;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
@@ -46,12 +47,24 @@ final class CallerAuthenticator {
         checkEnrolment(session);
         if (audience.equals(findAudience(context.getNewestEpoch()))) {
             connection.addVerifiedToken(token, session.account());
+        } else if (caller.role() == CallerRole.READER && context.isRevoked(session)) {
+            // It gets no proofs, so it could never make a current token.
+            throw new RefusalException(session.createRevokedError());
         } else if (!allowsReplacedKey) {
             throw new RefusalException(ServiceStatus.createUnavailableError(
                     "the token is for a validator key that has been replaced; the client needs the proof of epoch="
                             + context.getNewestEpoch()));
         }
         return session;
+    }
+
+    /** Refuses the call if this validator is joining or retired. */
+    void checkMembership() throws RefusalException {
+        ServiceStatus status = context.getStatus();
+        EpochStatus.Role role = status.epoch().role();
+        if (role == EpochStatus.Role.JOINING || role == EpochStatus.Role.RETIRED) {
+            RefusalException.throwIfPresent(status.findRoleError());
+        }
     }
 
     private TokenAudience verifySignature(AuthenticationToken token, int callerEpoch, ClientConnection connection)
@@ -101,6 +114,8 @@ final class CallerAuthenticator {
         }
         // Anyone can sign with a key of their own, so such checks are limited like failed ones.
         session.connection().recordBadSignature();
+        // A validator outside the committee misses enrolments.
+        checkMembership();
         throw new RefusalException(ApiErrors.createError(
                 ErrorCode.NOT_ENROLLED,
                 "this validator knows no key with role=" + caller.role() + ", memberIndex=" + caller.memberIndex()

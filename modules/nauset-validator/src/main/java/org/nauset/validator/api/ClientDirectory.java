@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ledger.ClientRecord;
@@ -49,6 +50,12 @@ public interface ClientDirectory {
             }
 
             @Override
+            public BitSet listFinalSequences(Digest clientId, long baseSequence) {
+                ClientRecord client = registry.findClient(clientId);
+                return client == null ? new BitSet() : client.listFinalSequences(baseSequence);
+            }
+
+            @Override
             public boolean verifyEnvelope(Envelope envelope) {
                 return registry.verifyEnvelope(envelope) == Verdict.VALID;
             }
@@ -66,6 +73,9 @@ public interface ClientDirectory {
 
     /** Whether an instruction or a cancellation has used up the sequence number. */
     boolean isSequenceFinal(Digest clientId, long sequence);
+
+    /** See {@link ClientRecord#listFinalSequences}. */
+    BitSet listFinalSequences(Digest clientId, long baseSequence);
 
     /** Whether the envelope is validly signed by its enrolled gateway or, for a registration, by its member. */
     boolean verifyEnvelope(Envelope envelope);

@@ -1,6 +1,7 @@
 package org.nauset.validator.api;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,14 +106,24 @@ final class NausetService extends NausetGrpc.NausetImplBase {
         runQuery(session.connection().getCallExecutor(), observer, () -> {
             RefusalException.throwIfPresent(context.getStatus().findStalenessError());
             ClientState gateway = context.clients().getClient(session.getClientId());
-            return GatewayStatus.newBuilder()
+            GatewayStatus.Builder status = GatewayStatus.newBuilder()
                     .setLowestOpenSequence(gateway.lowestOpenSequence())
                     .setNextOrdinal(gateway.nextOrdinal())
-                    .setIsRevoked(gateway.isRevoked())
-                    .setIsClaimedByOther(request.getClaimId() != 0
-                            && !claims.tryGrant(
-                                    session.getClientId(), request.getClaimId(), session.connection()::isOpen))
-                    .build();
+                    .setIsRevoked(gateway.isRevoked());
+            if (request.getListFinalSequences()) {
+                status.setFinalSequences(ByteString.copyFrom(context.clients()
+                        .listFinalSequences(session.getClientId(), gateway.lowestOpenSequence())
+                        .toByteArray()));
+            }
+            if (request.getClaimId() != 0) {
+                claims.tryGrant(
+                                session.getClientId(),
+                                request.getClaimId(),
+                                gateway.nextOrdinal(),
+                                session.connection()::isOpen)
+                        .ifPresentOrElse(status::setContestedEndOrdinal, () -> status.setIsClaimedByOther(true));
+            }
+            return status.build();
         });
     }
 

@@ -122,6 +122,26 @@ final class EpochAccessTest {
     }
 
     @Test
+    void retiredValidatorDeniesNoEnrolment() throws Exception {
+        fixture.startEpoch(change -> change.removeMember(0).putMember(SampleChange.createMember(4)));
+
+        NausetStub enrolledLater = fixture.connectAs(
+                new ApiFixture.TestCaller(new Caller(CallerRole.GATEWAY, 1, NEXT_PUBLIC_KEY), NEXT_KEY));
+
+        assertThat(requestStatus(enrolledLater).waitForError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void revokedReaderLearnsOfItsRevocationAfterAKeyChange() throws Exception {
+        fixture.revokeClient(READER);
+        fixture.startEpoch(change -> change.putMember(
+                MEMBERS.getFirst().withKeys(NEXT_PUBLIC_KEY, MEMBERS.getFirst().memberPublicKey())));
+
+        assertThat(requestStatus(fixture.connectAs(READER)).waitForError().getCode())
+                .isEqualTo(ErrorCode.REVOKED);
+    }
+
+    @Test
     void leavingValidatorRefusesSubmissions() {
         fixture.epochs.role = EpochStatus.Role.LEAVING;
         assertThat(fixture.context.getStatus().findSubmissionError().getMessage())

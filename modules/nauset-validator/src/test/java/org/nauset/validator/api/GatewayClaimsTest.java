@@ -29,8 +29,18 @@ class GatewayClaimsTest {
         assertThat(tryGrant(1, 20)).isTrue();
     }
 
+    @Test
+    void reportsTheOrdinalsThatAnotherClaimHasSeen() {
+        assertThat(claims.tryGrant(Digest.ZERO, 1, 5, () -> false)).hasValue(0);
+        nowSeconds = 3600;
+        assertThat(claims.tryGrant(Digest.ZERO, 1, 6, () -> false)).hasValue(0);
+        assertThat(claims.tryGrant(Digest.ZERO, 2, 7, () -> false)).hasValue(6);
+        assertThat(claims.tryGrant(Digest.ZERO, 2, 8, () -> false)).hasValue(6);
+        assertThat(claims.tryGrant(Digest.ZERO, 1, 9, () -> false)).hasValue(8);
+    }
+
     private boolean tryGrant(long claimId, long timeSeconds) {
         nowSeconds = timeSeconds;
-        return claims.tryGrant(Digest.ZERO, claimId, () -> isOpen);
+        return claims.tryGrant(Digest.ZERO, claimId, 0, () -> isOpen).isPresent();
     }
 }

@@ -1,6 +1,7 @@
 package org.nauset.validator.api;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -122,6 +123,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     @Override
     public boolean isSequenceFinal(Digest clientId, long sequence) {
         return sequence < getClient(clientId).lowestOpenSequence();
+    }
+
+    @Override
+    public BitSet listFinalSequences(Digest clientId, long baseSequence) {
+        return new BitSet();
     }
 
     @Override

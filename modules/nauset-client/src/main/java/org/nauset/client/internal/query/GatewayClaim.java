@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
@@ -17,6 +19,7 @@ import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
@@ -30,6 +33,9 @@ import org.nauset.protocol.grpc.NausetGrpc;
 @SuppressWarnings("FutureReturnValueIgnored") // The callback reads both results and failures.
 public final class GatewayClaim implements AutoCloseable {
     private static final long RENEWAL_MILLIS = 1000;
+    /** The interval of calls to a validator that has yet to confirm an entry. */
+    private static final long CONFIRMATION_POLL_MILLIS = 20;
+
     /** From the request, and below the 10 s for which a validator keeps a grant. */
     private static final Duration GRANT_VALIDITY = Duration.ofSeconds(8);
 
@@ -46,6 +52,12 @@ public final class GatewayClaim implements AutoCloseable {
     private final Map<Integer, Long> grantNanos = new HashMap<>();
     private final Set<Integer> denyingValidators = new HashSet<>();
     private final Set<Integer> polledValidators = new HashSet<>();
+    private final Map<Integer, GatewayStatus> lastGrants = new HashMap<>();
+    private final Map<Integer, ScheduledFuture<?>> renewals = new HashMap<>();
+
+    /** The highest ordinal whose ownership has been in question, or -1. */
+    private long awaitedOrdinal = -1;
+
     private ValidatorDirectory directory;
     private final ErrorTally errors;
     private boolean isClosed;
@@ -97,6 +109,41 @@ public final class GatewayClaim implements AutoCloseable {
         if (!waitForQuorum(System.nanoTime() + timeout.toNanos())) {
             throw createContentionError();
         }
+    }
+
+    /**
+     * Waits until a quorum has granted this claim with the entry at ordinal, and no other claim with it before. Two quorums
+     * share an honest validator, so no other process reports that entry as its own, unless validators restart in between.
+     *
+     * @throws ClientException if another process may have submitted the entry, or no quorum confirms it within timeout
+     */
+    public synchronized void confirmOwnership(long ordinal, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        awaitedOrdinal = Math.max(awaitedOrdinal, ordinal);
+        while (!isOwned(ordinal)) {
+            Committee committee = directory.getCommittee();
+            if (countLastGrants(grant -> grant.getContestedEndOrdinal() > ordinal) > committee.getFaultBound()) {
+                throw createContentionError();
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw errors.createFailure("quorumSize=" + committee.getQuorumSize()
+                        + " validators have not confirmed the claim on the gateway key within the timeout");
+            }
+            renewals.forEach((validatorIndex, renewal) -> {
+                if (needsConfirmation(validatorIndex)
+                        && renewal.getDelay(TimeUnit.MILLISECONDS) > CONFIRMATION_POLL_MILLIS
+                        && renewal.cancel(false)) {
+                    context.selectEventLoop().execute(() -> requestGrant(validatorIndex));
+                }
+            });
+            wait(RENEWAL_MILLIS);
+        }
+    }
+
+    /** Whether {@link #confirmOwnership} would return at once. */
+    public synchronized boolean isOwned(long ordinal) {
+        return countLastGrants(grant -> grant.getContestedEndOrdinal() <= ordinal && ordinal < grant.getNextOrdinal())
+                >= directory.getCommittee().getQuorumSize();
     }
 
     /** A validator releases the key when the connection closes. */
@@ -161,6 +208,20 @@ public final class GatewayClaim implements AutoCloseable {
         connection.close();
     }
 
+    private long countLastGrants(Predicate<GatewayStatus> filter) {
+        return lastGrants.entrySet().stream()
+                .filter(grant -> directory.hasValidator(grant.getKey()) && filter.test(grant.getValue()))
+                .count();
+    }
+
+    private boolean needsConfirmation(int validatorIndex) {
+        GatewayStatus grant = lastGrants.get(validatorIndex);
+        return grant != null
+                && grantNanos.containsKey(validatorIndex)
+                && grant.getNextOrdinal() <= awaitedOrdinal
+                && !isOwned(awaitedOrdinal);
+    }
+
     private int countGrants(long nowNanos) {
         int grantCount = 0;
         for (long requestNanos : grantNanos.values()) {
@@ -193,10 +254,12 @@ public final class GatewayClaim implements AutoCloseable {
         denyingValidators.remove(validatorIndex);
         grantNanos.remove(validatorIndex);
         try {
-            if (ClientException.joinCall(reply).getIsClaimedByOther()) {
+            GatewayStatus status = ClientException.joinCall(reply);
+            if (status.getIsClaimedByOther()) {
                 denyingValidators.add(validatorIndex);
             } else if (connections.containsKey(validatorIndex)) {
                 grantNanos.put(validatorIndex, requestNanos);
+                lastGrants.put(validatorIndex, status);
             }
             errors.removeError(validatorIndex);
         } catch (ClientException error) {
@@ -205,6 +268,10 @@ public final class GatewayClaim implements AutoCloseable {
         }
         updateValidators();
         notifyAll();
-        context.selectEventLoop().schedule(() -> requestGrant(validatorIndex), RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
+        long delayMillis = needsConfirmation(validatorIndex) ? CONFIRMATION_POLL_MILLIS : RENEWAL_MILLIS;
+        renewals.put(
+                validatorIndex,
+                context.selectEventLoop()
+                        .schedule(() -> requestGrant(validatorIndex), delayMillis, TimeUnit.MILLISECONDS));
     }
 }

@@ -1,5 +1,7 @@
 package org.nauset.client.internal.transport;
 
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
@@ -107,6 +109,7 @@ public final class ClientRuntime implements AutoCloseable {
                 .sslContext(tlsContexts.computeIfAbsent(member, this::createTlsContext))
                 .overrideAuthority(TlsIdentity.getServerName(member.memberIndex()))
                 .disableRetry()
+                .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ApiMessages.MAX_MESSAGE_BYTES)
                 // A standby link has no open call. From 30 days on, gRPC never closes an idle channel.

@@ -36,6 +36,12 @@ final class GrpcGatewayConnection implements GatewayConnection {
     /** From this many receipts, about 0.2 ms of hashing, a message is verified on a worker thread. */
     private static final int WORKER_RECEIPT_COUNT = 32;
 
+    /** An envelope gets at most a refusal or a skip, and a request a backlog report. Each is far smaller than this. */
+    private static final int MAX_RESULT_BYTES = 2048;
+
+    /** The least that a response counts, so that empty ones are limited too. */
+    private static final int MIN_RESPONSE_BYTES = 256;
+
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(STATUS_TIMEOUT_MILLIS);
 
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
@@ -47,6 +53,9 @@ final class GrpcGatewayConnection implements GatewayConnection {
     private final Listener listener;
     /** Opened at the first envelope, so that a standby link holds no stream at the validator. */
     private @Nullable ClientCall<SubmitRequest, SubmitResponse> submitCall;
+
+    /** How many more bytes of Submit responses the requests can explain. */
+    private long responseAllowanceBytes;
 
     private @Nullable ReceiptStream receiptStream;
     private boolean isClosed;
@@ -85,6 +94,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
         }
         SubmitRequest.Builder request = SubmitRequest.newBuilder();
         envelopes.forEach(envelope -> request.addEnvelopes(ApiMessages.toByteString(envelope.getEncoded())));
+        responseAllowanceBytes += (envelopes.size() + 1L) * MAX_RESULT_BYTES;
         submitCall.sendMessage(request.build());
     }
 
@@ -156,7 +166,11 @@ final class GrpcGatewayConnection implements GatewayConnection {
     }
 
     private void handleResponse(SubmitResponse response) {
-        if (!isClosed && submitCall != null) {
+        responseAllowanceBytes -= Math.max(MIN_RESPONSE_BYTES, response.getSerializedSize());
+        if (responseAllowanceBytes < 0) {
+            reportFailure(ClientException.createForInvalidReply(
+                    connection.getValidatorIndex(), new MalformedException("the responses exceed the requests")));
+        } else if (!isClosed && submitCall != null) {
             submitCall.request(1);
             listener.handleResponse(response);
         }

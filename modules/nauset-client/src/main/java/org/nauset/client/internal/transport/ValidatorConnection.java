@@ -220,7 +220,9 @@ public final class ValidatorConnection implements AutoCloseable {
         Context callerContext = Context.ROOT.attach();
         ClientCall<Q, R> call;
         try {
-            call = channel.newCall(method, options);
+            call = channel.newCall(
+                    ResponseMarshaller.wrapMethod(method),
+                    options.withMaxInboundMessageSize(ResponseMarshaller.getMaxResponseBytes(method)));
         } finally {
             Context.ROOT.detach(callerContext);
         }

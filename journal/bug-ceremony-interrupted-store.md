@@ -1,15 +1,19 @@
-# A repeated `ceremony install` kept a half-initialized store
+# `ceremony install` kept a half-initialized or empty data directory
 
-**Found by.** An independent tester (a model) of the ceremony and upgrades, on real processes.
+**Found by.** An independent tester (a model) of the ceremony and upgrades, on real processes. A tester of the operator's tools
+found the empty directory.
 
-**How it showed.** The validator took the directory for a lost disk, and a new cluster with one absent member never started.
+**How it showed.** After an interrupted `install`, or with a `data/` that was created as a mount point, the validator took the
+directory for a lost disk. A new cluster never started.
 
-**Cause.** The store was created in place, and its existence counted as its completion.
+**Cause.** The directory's existence counted as the store's completion.
 
-**Fix.** `OfflineStore.initializeStore` creates it in `data.tmp/`, after deleting a stale one, and renames it durably. `validator
-join` uses the same function.
+**Fix.** While nothing shows an earlier installation, the validator has had no shares and cannot have signed. `install` then opens
+the store and writes the signing record unless it has one.
 
-**Test.** `CeremonyTest.repeatedInstallationCompletesAnInterruptedStore`, which failed without the fix. An adapted copy of the
-reproduction injects its fault into `data.tmp/`.
+**Rejected.** The first fix initialized `data.tmp/` and renamed it, which cannot work on a mount point.
+
+**Test.** `CeremonyTest.repeatedInstallationCompletesAnInterruptedStore`, which failed without the fix, and
+`installationInitializesAnEmptyMountPoint`.
 
 **Cost.** None.

@@ -16,3 +16,9 @@ validator that cannot deal, and a needed dealer whose units are late. It failed 
 with `gc_depth` = 100 and a delay of 3.5 s.
 
 **Cost.** Up to one record per peer every 4 s while it is not ordered.
+
+**Endless requeueing.** The late validator drops an envelope that another has made final, but it queued a revoked gateway's envelopes and
+registrations that were in effect for ever. They now get that outcome when their unit expires
+(`validatorWhoseUnitsAreAlwaysLateEndsTheEnvelopesThatCannotBecomeFinal`), and `progress_outcomes` has no exemption. An envelope that can
+still become final is queued again without a limit. A first version gave up after three attempts, which broke the promise to a validator
+whose output is blocked for longer.

@@ -60,14 +60,14 @@ final class ValidatorInstaller {
     void initializeStore(boolean hasInstallationRecord) {
         writeIfAbsent(genesisFile, file -> GenesisFile.write(file, genesis));
         Path dataDirectory = directory.directory().resolve("data");
-        if (Files.exists(dataDirectory)) {
+        if (!hasInstallationRecord
+                && Stream.of(configFile, beaconShareFile, checkpointShareFile).noneMatch(Files::exists)) {
+            OfflineStore.completeStore(dataDirectory, genesis, memberIndex);
+        } else if (Files.exists(dataDirectory)) {
             progress.accept("Kept " + dataDirectory + ".");
-        } else if (hasInstallationRecord
-                || Stream.of(configFile, beaconShareFile, checkpointShareFile).anyMatch(Files::exists)) {
+        } else {
             progress.accept("This validator was installed before, so " + dataDirectory
                     + " is not initialized again. Without its data, the validator recovers from its peers.");
-        } else {
-            OfflineStore.initializeStore(dataDirectory, genesis, memberIndex);
         }
     }
 

@@ -1,8 +1,6 @@
 package org.nauset.cli.validator;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +8,6 @@ import java.util.function.Consumer;
 import org.nauset.cli.CommandException;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
-import org.nauset.protocol.file.DurableFiles;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.StorageException;
@@ -28,17 +25,16 @@ public final class OfflineStore {
         if (Files.exists(dataDirectory)) {
             throw new CommandException(dataDirectory + ": the data directory already exists");
         }
-        // An incomplete store under the final name would pass for a lost disk.
-        Path temporaryDirectory = dataDirectory.resolveSibling(dataDirectory.getFileName() + ".tmp");
-        try {
-            if (Files.exists(temporaryDirectory)) {
-                MoreFiles.deleteRecursively(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        completeStore(dataDirectory, genesis, validatorIndex);
+    }
+
+    /** The same for a directory that may exist: a mount point, or an interrupted initialization. Keeps a signing record. */
+    public static void completeStore(Path dataDirectory, Genesis genesis, int validatorIndex) {
+        updateStore(dataDirectory, genesis, validatorIndex, store -> {
+            if (!store.getSafetyRecords().containsKey(SigningState.RECORD_KEY)) {
+                SigningState.initializeStore(store);
             }
-            updateStore(temporaryDirectory, genesis, validatorIndex, SigningState::initializeStore);
-            DurableFiles.moveFile(temporaryDirectory, dataDirectory);
-        } catch (IOException exception) {
-            throw new CommandException(dataDirectory + ": cannot create the data directory: " + exception, exception);
-        }
+        });
     }
 
     static void markRecovering(Path dataDirectory, Genesis genesis, int validatorIndex) {

@@ -140,12 +140,17 @@ class CeremonyTest {
 
         installMember(1, digest);
 
-        OfflineStore.updateStore(
-                dataDirectory,
-                genesis,
-                1,
-                store -> assertThat(new SigningState(store).isConfirmed(0)).isTrue());
-        assertThat(dataDirectory.resolveSibling("data.tmp")).doesNotExist();
+        assertSigningRecord(1);
+    }
+
+    @Test
+    void installationInitializesAnEmptyMountPoint() throws IOException {
+        ceremony.publishDealings(listMembers());
+        Files.createDirectories(ceremony.getDirectory(0).directory().resolve("data/lost+found"));
+
+        installMember(0, agreeOnResult().genesisDigest());
+
+        assertSigningRecord(0);
     }
 
     @Test
@@ -269,6 +274,15 @@ class CeremonyTest {
         List<CeremonyResult> results = ceremony.verifyDealings(IntStream.range(0, QUORUM_SIZE));
         assertThat(results).hasSize(1);
         return results.getFirst();
+    }
+
+    private void assertSigningRecord(int memberIndex) {
+        MemberDirectory member = ceremony.getDirectory(memberIndex);
+        OfflineStore.updateStore(
+                member.directory().resolve("data"),
+                GenesisFile.read(member.getGenesisFile()),
+                memberIndex,
+                store -> assertThat(new SigningState(store).isConfirmed(0)).isTrue());
     }
 
     private void installMember(int memberIndex, Bytes genesisDigest) {

@@ -14,8 +14,10 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Verdict;
+import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -173,6 +175,19 @@ public final class AncestorEnvelopes implements UnitAncestry {
             }
         }
         return true;
+    }
+
+    /** The outcome that every later block would give the envelope, or null if one could still make an entry of it. */
+    @Nullable
+    EnvelopeOutcome findSettledOutcome(Envelope envelope) {
+        ClientRecord client = registry.findClient(envelope.getClientId());
+        if (client == null) {
+            return null;
+        } else if (isFinal(envelope)
+                || envelope.getKind() == (client.isRevoked() ? EntryKind.REVOCATION : EntryKind.ENROLMENT)) {
+            return EnvelopeOutcome.UNKNOWN;
+        }
+        return client.isRevoked() ? EnvelopeOutcome.REVOKED : null;
     }
 
     /** No copy is pending any longer. */

@@ -2,6 +2,7 @@ package org.nauset.consensus.creation;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.nauset.consensus.block.BatchLimit;
 import org.nauset.consensus.port.EnvelopeOutcome;
@@ -73,9 +74,22 @@ public final class OwnEnvelopes {
         }
     }
 
+    /**
+     * The units of a validator that is always gc_depth rounds late are never ordered, so envelopes that no block can make final
+     * any longer get their outcome here.
+     */
     public void requeueBelow(long floorRound) {
         while (!contentByUnit.isEmpty() && contentByUnit.firstKey().round() < floorRound) {
-            queue.requeueEnvelopes(contentByUnit.pollFirstEntry().getValue().envelopes());
+            List<Envelope> envelopes = contentByUnit.pollFirstEntry().getValue().envelopes();
+            List<EnvelopeOutcome> outcomes = envelopes.stream()
+                    .map(ancestors::findSettledOutcome)
+                    .takeWhile(Objects::nonNull)
+                    .toList();
+            if (outcomes.size() == envelopes.size()) {
+                queue.completeEnvelopes(envelopes, outcomes);
+            } else {
+                queue.requeueEnvelopes(envelopes);
+            }
         }
     }
 

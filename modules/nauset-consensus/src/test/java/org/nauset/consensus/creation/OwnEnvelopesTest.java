@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nauset.consensus.ledger.Ledger;
+import org.nauset.consensus.message.SampleMessages;
 import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -23,7 +25,7 @@ final class OwnEnvelopesTest {
                         requeued.addAll(envelopes);
                     }
                 },
-                null);
+                new AncestorEnvelopes(4, null, new Ledger(SampleMessages.CLUSTER).getRegistry(), _ -> false));
         for (long round = 1; round <= 4; round++) {
             Envelope envelope =
                     Envelope.createUnsigned(EntryKind.INSTRUCTION, false, Digest.ZERO, round, List.of(Bytes.EMPTY));

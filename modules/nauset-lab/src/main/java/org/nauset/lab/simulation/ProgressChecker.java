@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,11 +31,6 @@ final class ProgressChecker {
     /** New blocks that every validator must certify, so that a cluster that has only caught up does not pass. */
     private static final int NEW_BLOCK_COUNT = 5;
 
-    /** Counted from the end of the faults. */
-    private static final int MIN_ENDLESS_REQUEUE_COUNT = 200;
-    /** Without faults, only a bug makes a validator's units permanently later than this. */
-    private static final int MAX_LATENESS_ROUNDS = 4;
-
     /** While all validators are active, a waiting gateway gets an outcome within this many rounds or this time. */
     private static final int MAX_OUTCOME_ROUNDS = 40;
 
@@ -50,8 +44,6 @@ final class ProgressChecker {
     /** When the chain reached each height, since all validators have been active. */
     private final NavigableMap<Long, Long> heightMicros = new TreeMap<>();
 
-    private final Map<SimulatedProcess, Long> startRequeuedCounts = new HashMap<>();
-
     ProgressChecker(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
         this.workload = workload;
@@ -62,11 +54,6 @@ final class ProgressChecker {
         startRounds = cluster.getValidators().stream()
                 .mapToLong(SimulatedValidator::getHighestSentRound)
                 .toArray();
-        validators.stream()
-                .map(SimulatedValidator::findProcess)
-                .filter(Objects::nonNull)
-                .forEach(process -> startRequeuedCounts.put(
-                        process, process.getQueueStatistics().requeuedCount()));
     }
 
     /** Runs the cluster until it has recovered and repaired its history, then compares that with the agreed chain. */
@@ -192,18 +179,7 @@ final class ProgressChecker {
         if (!status.mutedValidators().containsAll(mutedValidators)) {
             return "progress_muting";
         }
-        SimulatedProcess process = getProcess(validator);
-        return process.getQueueStatistics().outstandingCount() > 0 && !isRequeueingEndlessly(process)
-                ? "progress_outcomes"
-                : null;
-    }
-
-    /** The units of a validator that is always gc_depth rounds late are never ordered. */
-    private boolean isRequeueingEndlessly(SimulatedProcess process) {
-        long requeuedCount =
-                process.getQueueStatistics().requeuedCount() - startRequeuedCounts.getOrDefault(process, 0L);
-        return cluster.getGenesis().parameters().gcDepth() <= MAX_LATENESS_ROUNDS
-                && requeuedCount >= MIN_ENDLESS_REQUEUE_COUNT;
+        return getProcess(validator).getQueueStatistics().outstandingCount() > 0 ? "progress_outcomes" : null;
     }
 
     private static SimulatedProcess getProcess(SimulatedValidator validator) {

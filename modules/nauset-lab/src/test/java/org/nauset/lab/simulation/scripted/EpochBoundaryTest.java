@@ -25,6 +25,9 @@ import org.nauset.lab.simulation.crypto.SimulatedSecretStore;
 import org.nauset.lab.simulation.scripted.ScriptedCluster.Delivery;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
 
 /** A quorum crosses an epoch boundary whichever validators hold its last blocks, and whatever their disks have lost. */
 class EpochBoundaryTest {
@@ -244,6 +247,33 @@ class EpochBoundaryTest {
         changes.changeCommittee(proposal -> proposal.setAbsentMembers(List.of(2)));
 
         changes.waitForVoters(0, 1, 3);
+    }
+
+    @Test
+    void validatorWhoseUnitsAreAlwaysLateEndsTheEnvelopesThatCannotBecomeFinal() {
+        startCluster(script -> script.gcDepth = 2);
+        cluster.delayDeliveries(
+                delivery -> delivery.sender() == 3 && delivery.message() instanceof UnitMessage ? 400 : 0);
+        cluster.runFor(1000);
+        ClientIdentity gateway = cluster.getGateway();
+        Envelope revocation = cluster.recordSigned(
+                gateway,
+                Envelope.signRegistration(
+                        cluster.getSigningContext(),
+                        cluster.keys.memberKeys().get(gateway.memberIndex()),
+                        EntryKind.REVOCATION,
+                        gateway));
+        cluster.submitEnvelope(3, cluster.signInstructions(0, "payment"));
+        cluster.submitEnvelope(3, revocation);
+        cluster.runFor(5000);
+        assertThat(cluster.getProcess(3).getQueueStatistics().outstandingCount())
+                .isEqualTo(2);
+
+        cluster.submitEnvelope(0, revocation);
+
+        cluster.waitUntil(
+                "the outcomes", () -> cluster.getProcess(3).getQueueStatistics().outstandingCount() == 0);
+        assertThat(cluster.getEventCount("outcome_revoked")).isOne();
     }
 
     private void loseDisksWhileAbsent(List<Integer> indexes) {

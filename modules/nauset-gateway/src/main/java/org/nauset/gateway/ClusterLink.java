@@ -289,7 +289,11 @@ final class ClusterLink implements AutoCloseable {
     /** The numbers of the range that may be open and have no pending row. */
     private List<Long> listFenceSequences(GatewayStart knownHistory, long firstSequence, long endSequence) {
         if (knownHistory.equals(REVOKED_HISTORY)) {
-            return List.of();
+            // A revoked key orders nothing, but one late envelope makes the gateway ask other validators for its
+            // receipts.
+            return firstSequence == sentFenceEndSequence && firstSequence < endSequence
+                    ? List.of(firstSequence)
+                    : List.of();
         }
         return Stream.concat(
                         knownHistory.cancelledSequences().stream().sorted(),

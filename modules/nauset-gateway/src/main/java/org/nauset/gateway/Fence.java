@@ -38,7 +38,6 @@ final class Fence {
         counters = journal.getCounters();
     }
 
-    /** Must follow the replay of history. */
     void startFence(GatewayStart history) {
         tag = context.supportsTags()
                 ? context.createTag(Tags.Kind.SESSION, UUID.randomUUID().toString())

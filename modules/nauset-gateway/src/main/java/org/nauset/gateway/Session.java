@@ -36,6 +36,8 @@ final class Session implements AutoCloseable {
     private static final int RECOVERY_STEP_RECEIPT_COUNT = 4096;
     /** The longest wait for a new cluster's protocol version, without which the fence and the first keys get no tags. */
     private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(10);
+    /** The fence follows the replay, because its entries would keep a later session from skipping pruned receipts. */
+    private static final Duration REPLAY_STALL_TIMEOUT = Duration.ofSeconds(1);
 
     private final SessionContext context;
     private final Journal journal;
@@ -47,6 +49,8 @@ final class Session implements AutoCloseable {
     /** The end of the highest reservation of a final row. */
     private long confirmedEndSequence;
 
+    private long replayedOrdinal = -1;
+    private long replayDeadlineNanos;
     private @Nullable Long activationDeadlineNanos;
     private @Nullable Committee checkedCommittee;
 
@@ -72,7 +76,7 @@ final class Session implements AutoCloseable {
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
             recordReceipts(takeReceipts(maxCount, history), history);
             cancelUnorderableKeys();
-            if (fence.getTag() == null && counters.nextOrdinal >= history.nextOrdinal() && !isWaitingForActivation()) {
+            if (fence.getTag() == null && isFenceDue(history)) {
                 fence.startFence(history);
             }
         }
@@ -124,6 +128,16 @@ final class Session implements AutoCloseable {
                 && table.getLowestSequence() >= counters.fenceEndSequence
                 && link.isFenceFinal()
                 && !link.hasQueuedReceipts();
+    }
+
+    /** Only a late envelope makes the gateway leave a validator that withholds receipts, so a stalled replay ends the wait too. */
+    private boolean isFenceDue(GatewayStart history) {
+        if (replayedOrdinal != counters.nextOrdinal) {
+            replayedOrdinal = counters.nextOrdinal;
+            replayDeadlineNanos = System.nanoTime() + REPLAY_STALL_TIMEOUT.toNanos();
+        }
+        return (counters.nextOrdinal >= history.nextOrdinal() || replayDeadlineNanos - System.nanoTime() <= 0)
+                && !isWaitingForActivation();
     }
 
     private boolean isWaitingForActivation() {

@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
@@ -336,6 +338,22 @@ abstract class DurableGatewayContract extends StaleJournalContract {
 
         assertThat(waitForOutcome(openGateway(getJournal("a"), credentials).submit("k0", createPayload(0))))
                 .isEqualTo(new Outcome(Outcome.Status.REVOKED, revocation));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayLeavesAValidatorThatWithholdsTheReceipts(boolean isRevoked) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payKeys(first, 0, 1);
+        first.close();
+        if (isRevoked) {
+            new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
+                    .revokeClient(cluster.getGatewayCredentials(0).getCaller().toIdentity(), FakeCluster.TIMEOUT);
+        }
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+
+        payKeys(openActiveGateway("empty"), 0, 1);
+        assertOrderedOnce(1);
     }
 
     @Test

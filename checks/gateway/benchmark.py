@@ -40,7 +40,7 @@ def main() -> None:
         for name, result in zip(names, results, strict=True):
             print(arguments.journal, name, json.dumps(result))
         final_count = sum(result["final_count"] for result in results)
-        payloads = [entry["payload_base64"] for entry in deployment.read_entries()]
+        payloads = [entry["payload_base64"] for entry in deployment.read_entries() if entry["kind"] == "instruction"]
         if not len(payloads) == len(set(payloads)) == final_count:
             raise SystemExit(f"entry_count={len(payloads)} and distinct_count={len(set(payloads))}; expected {final_count}")
 

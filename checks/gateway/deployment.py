@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import os
 import signal
 import subprocess
 import tempfile
@@ -47,18 +48,34 @@ class Server:
         self.process.wait()
 
 
-def is_ready(gateway: Server) -> bool:
+def send_request(
+    gateway: Server, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+) -> tuple[int, str]:
+    """Returns the status code, or 0 without a response, and the body."""
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=1)) as connection:
         try:
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
+            connection.request(method, path, body, headers or {})
+            response = connection.getresponse()
+            return response.status, response.read().decode()
         except (OSError, http.client.HTTPException):
-            return False
+            return 0, ""
+
+
+def is_ready(gateway: Server) -> bool:
+    return send_request(gateway, "GET", "/readyz")[0] == 200
+
+
+def list_client_options(database: Server) -> list[str]:
+    return ["-h", "127.0.0.1", "-p", str(database.port), "-U", "nauset"]
 
 
 def try_sql(database: Server, sql: str) -> bool:
-    command = ["psql", "-X", "-h", "127.0.0.1", "-p", str(database.port), "-U", "nauset", "-c", sql, "postgres"]
+    command = ["psql", "-X", *list_client_options(database), "-c", sql, "postgres"]
     return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def wait_for_database(database: Server) -> None:
+    wait_until("PostgreSQL accepts connections", lambda: try_sql(database, "SELECT 1"))
 
 
 def format_journal_url(ports: list[int]) -> str:
@@ -82,17 +99,36 @@ class Deployment(contextlib.ExitStack):
         run_nauset("cluster", "init", "--dir", directory, "--validators", 4, "--gateways", 5, "--base-port", self.base_port)
         self.callback(run_nauset, "cluster", "stop", "--dir", directory)
         run_nauset("cluster", "start", "--dir", directory)
+        statuses = map(json.loads, run_nauset("cluster", "status", "--dir", directory).splitlines())
+        self.validator_process_ids = {status["validator"]: status["pid"] for status in statuses}
+
+    def are_validators_ready(self) -> bool:
+        return subprocess.run([NAUSET, "cluster", "status", "--dir", self.cluster_directory], capture_output=True).returncode == 0
+
+    @contextlib.contextmanager
+    def freeze_validators(self, indexes: list[int]) -> Iterator[None]:
+        process_ids = [self.validator_process_ids[index] for index in indexes]
+        try:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+            yield
+        finally:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
 
     def allocate_port(self) -> int:
         self.next_port += 1
         return self.next_port - 1
 
     def start_database(self, port: int, *source_port: int) -> Server:
-        command = [REPOSITORY_ROOT / "scripts/run-postgres", self.directory / f"postgres-{port}", port, *source_port]
+        command = [REPOSITORY_ROOT / "scripts/run-postgres", self.get_database_directory(port), port, *source_port]
         # SIGQUIT is PostgreSQL's immediate shutdown, after which it recovers as from a crash.
         database = self.start_server(port, command, signal.SIGQUIT)
-        wait_until("PostgreSQL accepts connections", lambda: try_sql(database, "SELECT 1"))
+        wait_for_database(database)
         return database
+
+    def get_database_directory(self, port: int) -> Path:
+        return self.directory / f"postgres-{port}"
 
     def start_gateway(self, *options: str) -> Server:
         port = self.allocate_port()

@@ -5,20 +5,43 @@ import argparse
 import base64
 import collections
 import http.client
+import itertools
 import json
 import queue
 import random
+import shutil
 import signal
+import subprocess
 import threading
 import time
 import uuid
+from collections.abc import Callable
 
-from deployment import Deployment, Server, format_journal_url, is_ready, try_sql, wait_until
+from deployment import (
+    Deployment,
+    Server,
+    format_journal_url,
+    is_ready,
+    list_client_options,
+    send_request,
+    try_sql,
+    wait_for_database,
+    wait_until,
+)
 
 THREAD_COUNT = 400
 # Below the takeover timeout, so that callers abandon requests that a frozen instance later resumes.
 REQUEST_TIMEOUT_SECONDS = 3
 REPEATED_FRACTION = 0.25
+# The gateway orders a tag for each key that is not the UUID in its payload.
+TAGGED_FRACTION = 0.25
+WITHHELD_KEY_COUNT = 8
+# Above the timeout of one attempt of the gateway's discovery.
+OUTAGE_SECONDS = 65
+
+
+def create_key() -> str:
+    return str(uuid.uuid4()) + (":tagged" if random.random() < TAGGED_FRACTION else "")
 
 
 def create_payload(key: str) -> bytes:
@@ -34,6 +57,7 @@ class Callers:
         self.keys: queue.SimpleQueue[str] = queue.SimpleQueue()
         self.replies: list[tuple[str, int | str]] = []
         self.retry_causes: list[str] = []
+        self.request_count = 0
         for _ in range(THREAD_COUNT):
             threading.Thread(target=self.send_payments, daemon=True).start()
 
@@ -59,7 +83,13 @@ class Callers:
     def open_connection(self) -> http.client.HTTPConnection:
         return http.client.HTTPConnection("127.0.0.1", random.choice(self.ports), timeout=REQUEST_TIMEOUT_SECONDS)
 
-    def wait_for_replies(self, reply_count: int) -> None:
+    def queue_keys(self, keys: list[str]) -> None:
+        self.request_count += len(keys)
+        for key in keys:
+            self.keys.put(key)
+
+    def wait_for_replies(self, open_count: int = 0) -> None:
+        reply_count = self.request_count - open_count
         wait_until(f"reply_count={reply_count}", lambda: len(self.replies) >= reply_count)
 
 
@@ -82,6 +112,19 @@ class FaultInjector:
 
         wait_until("an instance is active", has_ready_gateway)
         return ready_gateways[0]
+
+    def wait_for_instances(self) -> None:
+        """Like a supervisor, restarts an instance that found no database at its start."""
+
+        def is_live(gateway: Server) -> bool:
+            if gateway.process.poll() is not None:
+                last_line = gateway.log_file.read_text().splitlines()[-1]
+                if "cannot open the journal" not in last_line:
+                    raise RuntimeError(f"port={gateway.port} has exit_code={gateway.process.returncode}: {last_line}")
+                gateway.start_process()
+            return send_request(gateway, "GET", "/livez")[0] == 200
+
+        wait_until("both instances are live", lambda: all([is_live(gateway) for gateway in self.gateways]))
 
     def kill_active(self) -> None:
         active = self.find_active()
@@ -113,6 +156,64 @@ class FaultInjector:
         self.database = self.replica
         wait_until("the replica is promoted", lambda: try_sql(self.replica, "SELECT pg_promote()"))
 
+    def take_dump(self) -> None:
+        self.dump = subprocess.check_output(["pg_dump", *list_client_options(self.database), "postgres"])
+
+    def restore_dump(self) -> None:
+        """Into a new server, under the running instances."""
+        self.database.kill_process()
+        shutil.rmtree(self.deployment.get_database_directory(self.database.port))
+        self.database.command = self.database.command[:3]
+        self.database.start_process()
+        wait_for_database(self.database)
+        command = ["psql", "-Xq", "-v", "ON_ERROR_STOP=1", *list_client_options(self.database), "postgres"]
+        subprocess.run(command, input=self.dump, stdout=subprocess.DEVNULL, check=True)
+
+    def take_snapshot(self) -> None:
+        """A physical copy has the server's identifiers and timeline."""
+        directory = self.deployment.get_database_directory(self.database.port)
+        snapshot = directory.with_name("snapshot")
+        subprocess.run(["pg_basebackup", *list_client_options(self.database), "-D", snapshot, "--checkpoint=fast"], check=True)
+        subprocess.run(["chown", "-R", f"--reference={directory}", snapshot], check=True)
+
+    def roll_back_in_place(self) -> None:
+        self.database.kill_process()
+        directory = self.deployment.get_database_directory(self.database.port)
+        shutil.rmtree(directory)
+        directory.with_name("snapshot").rename(directory)
+        self.database.start_process()
+        wait_for_database(self.database)
+
+    def pause_cluster(self) -> None:
+        """A session begins without a quorum."""
+        with self.deployment.freeze_validators([2, 3]):
+            self.crash_database()
+            time.sleep(OUTAGE_SECONDS)
+
+
+def lose_withheld_keys(injector: FaultInjector, callers: Callers, lose_rows: Callable[[], None]) -> list[str]:
+    """The journal loses keys that only a frozen validator has. The last is repeated before that validator resumes."""
+    keys = [str(uuid.uuid4()) for _ in range(WITHHELD_KEY_COUNT)]
+    active = injector.find_active()
+    metrics = send_request(active, "GET", "/metrics")[1].splitlines()
+    primary_indexes = [int(float(line.split()[1])) for line in metrics if line.startswith("nauset_gateway_primary_validator")]
+    with injector.deployment.freeze_validators([index for index in primary_indexes if index >= 0]):
+        for key in keys:
+            send_request(active, "PUT", f"/v1/instructions/{key}?wait_seconds=0", create_payload(key), callers.headers)
+        # The instance would otherwise resend them to another validator.
+        time.sleep(0.05)
+        for gateway in sorted(injector.gateways, key=lambda gateway: gateway is not active):
+            gateway.kill_process()
+        lose_rows()
+        for gateway in injector.gateways:
+            gateway.start_process()
+        callers.queue_keys(keys[-1:])
+        callers.wait_for_replies()
+    wait_until("the validators are ready", injector.deployment.are_validators_ready)
+    callers.queue_keys(keys)
+    callers.wait_for_replies()
+    return keys
+
 
 def find_violations(deployment: Deployment, keys: list[str], replies: list[tuple[str, int | str]]) -> list[str]:
     positions = collections.defaultdict(list)
@@ -129,37 +230,42 @@ def find_violations(deployment: Deployment, keys: list[str], replies: list[tuple
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--payments", type=int, default=100_000)
+    parser.add_argument("--payments", type=int, default=100_000, help="those of a restore and an outage are added")
     parser.add_argument("--payments-per-fault", type=int, default=1000)
     parser.add_argument("--base-port", type=int, default=17400, help="the first of 16 free ports")
     arguments = parser.parse_args()
-    keys = [str(uuid.uuid4()) for _ in range(arguments.payments)]
+    keys: list[str] = []
     fault_counts: collections.Counter[str] = collections.Counter()
     with Deployment(arguments.base_port) as deployment:
         deployment.start_cluster()
         injector = FaultInjector(deployment)
-        faults = [injector.kill_active, injector.freeze_active, injector.crash_database, injector.kill_both]
         callers = Callers([gateway.port for gateway in injector.gateways], (deployment.state_directory / "token").read_text())
-        request_count = 0
-        for round_index, start in enumerate(range(0, len(keys), arguments.payments_per_fault)):
-            new_keys = keys[start : start + arguments.payments_per_fault]
+        repeated_faults = [injector.kill_active, injector.freeze_active, injector.crash_database, injector.kill_both]
+        # Each of these loses the rows of its round, whose keys are therefore all repeated.
+        backups = {injector.promote_stale_replica: injector.start_replica, injector.restore_dump: injector.take_dump}
+        round_size = arguments.payments_per_fault
+        faults = itertools.chain(repeated_faults, [injector.promote_stale_replica], itertools.cycle(repeated_faults))
+        rounds = [(next(faults), min(round_size, count)) for count in range(arguments.payments, 0, -round_size)]
+        for inject_fault, key_count in [*rounds, (injector.restore_dump, round_size), (injector.pause_cluster, round_size)]:
+            new_keys = [create_key() for _ in range(key_count)]
+            keys += new_keys
             repeated_count = int(REPEATED_FRACTION * len(new_keys))
-            batch = new_keys + random.sample(new_keys, repeated_count) + random.sample(keys[:start] + new_keys, repeated_count)
+            batch = new_keys + random.sample(new_keys, repeated_count) + random.sample(keys, repeated_count)
             random.shuffle(batch)
-            inject_fault = faults[round_index % len(faults)]
-            if round_index == len(faults):
-                injector.start_replica()
-                inject_fault = injector.promote_stale_replica
+            if inject_fault in backups:
+                backups[inject_fault]()
                 batch += new_keys
-            for key in batch:
-                callers.keys.put(key)
-            callers.wait_for_replies(request_count + random.randrange(len(new_keys) // 2 + 1))
+            callers.queue_keys(batch)
+            callers.wait_for_replies(open_count=len(batch) - random.randrange(len(new_keys) // 2 + 1))
             inject_fault()
             fault_counts[inject_fault.__name__] += 1
-            request_count += len(batch)
-            callers.wait_for_replies(request_count)
+            injector.wait_for_instances()
+            callers.wait_for_replies()
+        injector.take_snapshot()
+        keys += lose_withheld_keys(injector, callers, injector.roll_back_in_place)
+        fault_counts[injector.roll_back_in_place.__name__] += 1
         violations = find_violations(deployment, keys, callers.replies)
-        summary = {"payment_count": len(keys), "reply_count": request_count, "fault_counts": fault_counts}
+        summary = {"payment_count": len(keys), "reply_count": callers.request_count, "fault_counts": fault_counts}
         summary |= {"retry_counts": collections.Counter(callers.retry_causes), "violation_count": len(violations)}
         print(json.dumps(summary))
         if violations:

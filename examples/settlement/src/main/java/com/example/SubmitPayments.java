@@ -16,6 +16,7 @@ import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.JournalSettings;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Arguments: GATEWAY_CONFIG JOURNAL_FILE PAYMENT... Prints each payment's receipt. Running it again, also after a crash,
@@ -48,7 +49,8 @@ public final class SubmitPayments {
                 return ClientException.joinCall(
                         gateway.submit(payment.reference(), payload).thenCompose(DurableSubmission::outcome));
             } catch (ClientException error) {
-                if (!error.isRetryable() || gateway.getStatus().phase() == DurableStatus.Phase.CLOSED) {
+                boolean isTransient = error.getCode() == ErrorCode.UNAVAILABLE || error.getCode() == ErrorCode.OVERLOADED;
+                if (!isTransient || gateway.getStatus().phase() == DurableStatus.Phase.CLOSED) {
                     throw error;
                 }
                 Thread.sleep(1000);

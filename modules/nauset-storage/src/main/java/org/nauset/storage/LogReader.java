@@ -19,6 +19,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.storage.disk.BadSectorDisk;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
@@ -67,9 +68,10 @@ public final class LogReader {
     /** Uses only the genesis and the number of heights per block file from settings. */
     public static LogReader open(StoreSettings settings, List<Disk> disks) {
         LogReader reader = new LogReader(settings);
-        for (Disk disk : disks) {
+        List<Disk> maskedDisks = disks.stream().<Disk>map(BadSectorDisk::new).toList();
+        for (Disk disk : maskedDisks) {
             try {
-                reader.addDirectory(disk, disks);
+                reader.addDirectory(disk, maskedDisks);
             } catch (IOException | MalformedException exception) {
                 throw createException(disk, exception);
             }

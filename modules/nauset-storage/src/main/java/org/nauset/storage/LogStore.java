@@ -103,6 +103,9 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         snapshots = new SnapshotFiles(directory);
         LogRecovery.RecoveredLog recovered = LogRecovery.recoverLog(directory, logBlocks, snapshots);
         state = recovered.state();
+        if (recovered.isLiveDataLost()) {
+            integrity.recordReplayDamage();
+        }
         reachedHeight = state.requiredHeight();
         savedSnapshotHeight =
                 recovered.snapshot() == null ? 0 : recovered.snapshot().getHeight();

@@ -111,6 +111,11 @@ final class StoredBlocks implements BlockArchive {
     }
 
     @Override
+    public LongRanges getAbandonedHeights() {
+        return history.getAbandonedHeights();
+    }
+
+    @Override
     public boolean hasUnreadableBlocks() {
         return history.hasUnreadableBlocks();
     }

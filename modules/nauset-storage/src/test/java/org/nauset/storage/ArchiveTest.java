@@ -349,6 +349,20 @@ class ArchiveTest extends StoreTestBase {
     }
 
     @Test
+    void abandonsAGapThatNoPeerSuppliesUntilItIsFilled() {
+        openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 25);
+        fixture.installSnapshot(60);
+        fixture.runRounds(61, 80);
+        assertThat(fixture.getArchive().getAbandonedHeights()).isEqualTo(LongRanges.EMPTY);
+
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(26, 60));
+        assertThat(fixture.getArchive().getAbandonedHeights()).isEqualTo(LongRanges.of(26, 60));
+        fixture.backfillGaps();
+        assertThat(fixture.getArchive().getAbandonedHeights()).isEqualTo(LongRanges.EMPTY);
+    }
+
+    @Test
     void requiresNoHeightBelowTheFirstConfiguredOne() throws IOException {
         openStore(initializeArchive(1).withArchiveFirstHeight(45));
         fixture.runRounds(1, 300);

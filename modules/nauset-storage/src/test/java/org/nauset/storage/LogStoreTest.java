@@ -283,11 +283,11 @@ class LogStoreTest {
                             RecordType.FILE_HEADER,
                             Locations.createLocation(1, 0),
                             0,
-                            writer -> writer.writeInt(0x4E415553).writeInt(3)));
+                            writer -> writer.writeInt(0x4E415553).writeInt(4)));
         }
 
         assertThatThrownBy(() -> new TestStore(disk, TestStore.SETTINGS))
-                .hasMessageContaining("formatVersion=3; expected 2");
+                .hasMessageContaining("formatVersion=4; expected 3");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -222,7 +223,7 @@ class RepairTest extends StoreTestBase {
         openStore(TestStore.SETTINGS);
         fixture.runRounds(1, 160);
         String newestName = dataDisk.listNames(".snapshot").getLast();
-        dataDisk.readFault = (name, offset, _) -> name.equals(newestName) && offset > 0;
+        dataDisk.readFault = (name, _, endOffset) -> name.equals(newestName) && endOffset > 100;
         fixture.restartStore();
 
         assertThat(fixture.getArchive().readNewestSnapshot().getHeight()).isEqualTo(100);
@@ -244,6 +245,49 @@ class RepairTest extends StoreTestBase {
         dataDisk.readFault = TestDisk.NO_READ_FAULT;
         fixture.openStore();
         assertThat(fixture.getStore().getSafetyRecords()).containsKey("signing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {25, 290})
+    void startsDespiteABadSectorInTheNewestSegment(long height) throws IOException {
+        openStore(TestStore.SETTINGS.withSegmentBytes(128 << 20));
+        fixture.runRounds(1, 300);
+        Map.Entry<String, Integer> sector = dataDisk.findPayload(fixture.ledger.getBlock(height));
+        dataDisk.readFault = (name, offset, endOffset) ->
+                name.equals(sector.getKey()) && offset <= sector.getValue() && sector.getValue() < endOffset;
+        fixture.restartStore();
+        fixture.restartStore();
+
+        assertThat(fixture.getStore().getSafetyRecords().containsKey("signing")).isEqualTo(height == 25);
+        assertThat(fixture.backfillGaps().countValues()).isBetween(1L, 5L);
+        fixture.assertStored(1, 300);
+    }
+
+    @Test
+    void countsDamageThatAStartFinds() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 20);
+        dataDisk.flipPayloadBit(fixture.ledger.getBlock(20));
+        fixture.restartStore();
+
+        assertThat(getDataStatus().damagedBlockCount()).isPositive();
+    }
+
+    @Test
+    void ignoresACopyInASubdirectoryWithEightDigits() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 60);
+        fixture.close();
+        TestDisk copy = createDisk("copy");
+        dataDisk.copyFilesTo(copy, "");
+        Files.move(copy.directory, dataDisk.directory.resolve("20270108"));
+        fixture.openStore();
+        fixture.runRounds(61, 70);
+
+        assertThat(fixture.replayUnits(1)).hasSize(280);
+        assertThat(LogReader.open(TestStore.SETTINGS, List.of(dataDisk)).readStoredHeights())
+                .isEqualTo(LongRanges.of(1, 70));
+        fixture.assertStored(1, 70);
     }
 
     @Test

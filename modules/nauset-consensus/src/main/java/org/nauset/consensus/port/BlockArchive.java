@@ -44,6 +44,9 @@ public interface BlockArchive {
      */
     long findMissingHeight(long fromHeight);
 
+    /** The heights that are neither stored nor expected from backfill. They may lie between stored ones. Does not block. */
+    LongRanges getAbandonedHeights();
+
     /** Whether a miss may be due to a read error, or to an archive that is hung or unavailable. Does not block. */
     boolean hasUnreadableBlocks();
 

@@ -75,14 +75,22 @@ public final class SigningState {
             return withRound(Mode.RECOVERING, 0, null);
         }
 
+        boolean isMarkable() {
+            return mode == Mode.SIGNING || mode == Mode.MARKED;
+        }
+
         void saveRecord(ValidatorStore store) {
-            ByteWriter writer = new ByteWriter()
+            store.putSafetyRecord(RECORD_KEY, encode());
+        }
+
+        Bytes encode() {
+            return new ByteWriter()
                     .writeUnsignedByte(mode.ordinal())
                     .writeLong(round)
                     .writeOptional(header, SignedHeader::write)
                     .writeInt(epoch)
-                    .writeLong(fence);
-            store.putSafetyRecord(RECORD_KEY, writer.toBytes());
+                    .writeLong(fence)
+                    .toBytes();
         }
     }
 
@@ -105,8 +113,8 @@ public final class SigningState {
     /** Marks a disk restored from a backup. */
     public static void markRecovering(ValidatorStore store) {
         SigningState state = new SigningState(store);
-        boolean hasRecord = state.getMode() == Mode.SIGNING || state.getMode() == Mode.MARKED;
-        (hasRecord ? state.content.withMode(Mode.MARKED) : state.content.withoutRecord()).saveRecord(store);
+        (state.content.isMarkable() ? state.content.withMode(Mode.MARKED) : state.content.withoutRecord())
+                .saveRecord(store);
     }
 
     /** Declares a marked disk to be the original. Returns false, with no change, if it is known to have lost data. */
@@ -124,6 +132,16 @@ public final class SigningState {
         return encoded != null
                 && encoded.getLength() > 0
                 && new ByteReader(encoded).readUnsignedByte() == Mode.SIGNING.ordinal();
+    }
+
+    /** The record for a damaged log whose newest record is encoded, or null if that allows no mark. */
+    public static @Nullable Bytes createMarkedRecord(@Nullable Bytes encoded) {
+        try {
+            Content content = encoded == null ? LOST_RECORD : ByteReader.decode(encoded, Content::read);
+            return content.isMarkable() ? content.withMode(Mode.MARKED).encode() : null;
+        } catch (MalformedException damagedRecord) {
+            return null;
+        }
     }
 
     /** No unit of an earlier epoch may be signed. */

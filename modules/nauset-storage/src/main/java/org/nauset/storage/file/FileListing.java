@@ -31,8 +31,21 @@ public record FileListing(
         return parseNames(disk.listFiles(Disk.ROOT));
     }
 
+    /** Omits the files that belong elsewhere, because an operator's directory may have such a name too, like 20270108. */
     public static FileListing listSubdirectory(Disk disk, long subdirectory) throws IOException {
-        return parseNames(disk.listFiles(formatSubdirectory(subdirectory)));
+        FileListing listing = parseNames(disk.listFiles(formatSubdirectory(subdirectory)));
+        LongRanges ownNumbers = LongRanges.of(subdirectory).expandValues(NUMBERS_PER_SUBDIRECTORY);
+        Map<FileKind, LongRanges> numbers = new EnumMap<>(FileKind.class);
+        for (FileKind kind : List.of(FileKind.SEGMENT, FileKind.BLOCKS, FileKind.INDEX)) {
+            numbers.put(kind, listing.getNumbers(kind).intersect(ownNumbers));
+        }
+        numbers.put(
+                FileKind.SUMMARY,
+                LongRanges.ofValues(listing.getNumbers(FileKind.SUMMARY)
+                        .streamValues()
+                        .filter(number -> ownNumbers.contains(
+                                FileGroup.decodeSummaryNumber(number).getLastNumber()))));
+        return new FileListing(numbers, LongRanges.EMPTY, List.of());
     }
 
     static String formatSubdirectory(long subdirectory) {

@@ -9,6 +9,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.BadSectorDisk;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 
@@ -20,8 +21,11 @@ public final class StoreFiles {
     /** For reading the log of any validator of the cluster. */
     public static final int ANY_VALIDATOR = -1;
 
-    /** The version of new files. Every earlier one is read too. */
-    public static final int FORMAT_VERSION = 2;
+    /** The version of new segments. Every earlier one is read too. */
+    public static final int FORMAT_VERSION = 3;
+
+    /** Version 3 changes only segments, and a block file has the same bytes at every validator. */
+    private static final int NON_SEGMENT_VERSION = 2;
 
     /** The size of the header record. */
     public static final int HEADER_BYTES = StoredRecord.OVERHEAD_BYTES + 3 * Integer.BYTES + Digest.SIZE_BYTES;
@@ -64,6 +68,11 @@ public final class StoreFiles {
 
     public StoreFiles withDisk(Disk otherDisk) {
         return new StoreFiles(otherDisk, genesis, dataKind, parameter, firstNestedNumber);
+    }
+
+    /** For a scan, which takes a bad sector for damage. */
+    public StoreFiles maskBadSectors() {
+        return withDisk(new BadSectorDisk(disk));
     }
 
     /** For a disk whose root is itself one subdirectory of block files. */
@@ -155,7 +164,7 @@ public final class StoreFiles {
         builder.addRecord(
                 RecordType.FILE_HEADER,
                 writer -> writer.writeInt(MAGIC)
-                        .writeInt(FORMAT_VERSION)
+                        .writeInt(kind == FileKind.SEGMENT ? FORMAT_VERSION : NON_SEGMENT_VERSION)
                         .writeDigest(clusterId)
                         .writeInt(parameter.value()));
         return builder;

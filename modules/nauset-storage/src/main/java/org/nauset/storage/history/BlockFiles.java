@@ -132,7 +132,10 @@ final class BlockFiles implements Closeable {
         // An intact copy of a damaged file has the same size.
         boolean hasGainedBlocks = table != null
                 && table.hasDamage()
-                && FileScan.scanFile(files, number).getTable().blocks().size()
+                && FileScan.scanFile(files.maskBadSectors(), number)
+                                .getTable()
+                                .blocks()
+                                .size()
                         > table.blocks().size();
         if (hasGainedBlocks || files.readFileSize(FileKind.BLOCKS, number) != (table == null ? 0 : table.sizeBytes())) {
             index.indexFile(number, BlockRecords::readVerifiedContent);
@@ -209,7 +212,7 @@ final class BlockFiles implements Closeable {
                 .mapToLong(row -> Locations.getOffset(row.location()))
                 .max()
                 .orElse(0);
-        try (RecordFile file = files.openFile(FileKind.BLOCKS, table.number())) {
+        try (RecordFile file = files.maskBadSectors().openFile(FileKind.BLOCKS, table.number())) {
             return file.findRecord(0) != null && file.findRecord(file.skipRecord(lastOffset)) != null;
         } catch (DamageException missingFile) {
             return false;

@@ -137,9 +137,7 @@ public final class History {
     /** Where the blocks begin that this validator holds or expects to obtain. */
     public RetainedRange getRetained() {
         RetainedRange retained = data.getRetained();
-        long expectedHeight = archive == null
-                ? retained.firstHeight()
-                : Math.min(retained.firstHeight(), context.settings.archiveFirstHeight());
+        long expectedHeight = findFirstRequiredHeight(retained);
         BlockTiers archiveTiers = getArchiveTiers();
         boolean isContentKnown = archive == null || !archiveTiers.listTiers().isEmpty();
         if (isContentKnown && (archive != null || !context.unobtainableHeights.isEmpty())) {
@@ -153,6 +151,19 @@ public final class History {
         return expectedHeight == retained.firstHeight()
                 ? retained
                 : new RetainedRange(retained.firstSegment(), expectedHeight, 0);
+    }
+
+    /** The heights that are neither stored nor expected: no peer supplies them, or no directory is required to hold them. */
+    public LongRanges getAbandonedHeights() {
+        BlockTiers archiveTiers = getArchiveTiers();
+        if (archive != null && archiveTiers.listTiers().isEmpty()) {
+            return LongRanges.EMPTY;
+        }
+        return context.unobtainableHeights
+                .unite(LongRanges.of(1, findFirstRequiredHeight(data.getRetained()) - 1))
+                .subtract(
+                        data.getTiers().appendTiers(archiveTiers).getCoverage().heights())
+                .subtract(data.getBlockFiles().getStagedHeights());
     }
 
     public HistoryGaps getGaps() {
@@ -192,6 +203,12 @@ public final class History {
             archive.close();
         }
         data.getBlockFiles().close();
+    }
+
+    private long findFirstRequiredHeight(RetainedRange retained) {
+        return archive == null
+                ? retained.firstHeight()
+                : Math.min(retained.firstHeight(), context.settings.archiveFirstHeight());
     }
 
     private BlockTiers getArchiveTiers() {

@@ -29,6 +29,11 @@ public final class IntegrityTracker {
         reportedHeights = reportedHeights.unite(heights);
     }
 
+    /** Damage in the replay window counts as one block, because the records that it has destroyed are unknown. */
+    public synchronized void recordReplayDamage() {
+        damagedBlockCount++;
+    }
+
     synchronized void recordReadError() {
         readErrorCount++;
     }

@@ -231,8 +231,9 @@ public final class BlockIndex implements BlockSource {
 
     private Coverage rebuildIndex(long number, BlockReader<BlockContent> reader) throws IOException {
         MemoryRun postings = new MemoryRun();
+        StoreFiles maskedFiles = files.maskBadSectors();
         FileTable table = postings.addReadableBlocks(
-                files, FileScan.scanSealedFile(files, number).getTable(), reader);
+                maskedFiles, FileScan.scanSealedFile(maskedFiles, number).getTable(), reader);
         boolean hasFile = files.hasFile(files.getDataKind(), number);
         mountCheck.run();
         if (!hasFile) {

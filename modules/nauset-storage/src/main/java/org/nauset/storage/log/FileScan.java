@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
@@ -27,6 +29,13 @@ public final class FileScan {
         DAMAGE
     }
 
+    private interface TailTest {
+        /** True if the lack of a valid record at offset is no damage. */
+        boolean isTail(long offset) throws IOException;
+    }
+
+    private static final int DURABLE_SYNC_POINT_VERSION = 3;
+
     private final long number;
     private final List<BlockRow> blocks = new ArrayList<>();
 
@@ -44,6 +53,9 @@ public final class FileScan {
 
     private @Nullable LogState stateBeforeDamage;
 
+    /** The newest signing record, unless damage follows it. */
+    private @Nullable Bytes signingRecord;
+
     private FileScan(StoreFiles files, long number, boolean isKnownSealed) throws IOException {
         this.number = number;
         isSegment = files.getDataKind() == FileKind.SEGMENT;
@@ -52,7 +64,11 @@ public final class FileScan {
         try (RecordFile file = files.openFile(files.getDataKind(), number)) {
             // A segment is created atomically with its sync point. Without one, it would pass for an empty segment.
             boolean isDurable = isKnownSealed || file.getSize() < offset;
-            scanRecords(file, isDurable ? Long.MAX_VALUE : SegmentFormat.readSyncPoint(file));
+            if (isDurable) {
+                scanRecords(file, _ -> false);
+            } else {
+                scanRecords(file, createTailTest(file, files.readSegmentVersion(number)));
+            }
         } catch (DamageException missingFile) {
             recordDamage(offset + 1);
         }
@@ -82,17 +98,36 @@ public final class FileScan {
         return state != null ? state : stateBeforeDamage;
     }
 
+    /** The last signing record of this file, or null if there is none or damage may have destroyed a later one. */
+    public @Nullable Bytes findSigningRecord() {
+        return signingRecord;
+    }
+
     /** True if a record at or after location is damaged. */
     public boolean hasDamageFrom(long location) {
         return damageEndOffset > 0 && Locations.createLocation(number, damageEndOffset) > location;
     }
 
-    private void scanRecords(RecordFile file, long syncPoint) throws IOException {
+    /**
+     * From version 3 on, no acknowledged record is above the sync point. Before, a power loss could revert it by one fsync, so the
+     * bytes must also look like an interrupted write.
+     */
+    private static TailTest createTailTest(RecordFile file, int formatVersion) throws IOException {
+        long syncPoint = SegmentFormat.readSyncPoint(file);
+        if (formatVersion < DURABLE_SYNC_POINT_VERSION) {
+            return offset -> offset >= syncPoint && file.isTornAt(offset);
+        }
+        return SegmentFormat.hasValidSyncPoint(file)
+                ? offset -> offset >= syncPoint
+                : offset -> offset == file.getSize();
+    }
+
+    private void scanRecords(RecordFile file, TailTest tailTest) throws IOException {
         while (end == End.DAMAGE) {
             StoredRecord record = file.scanRecord(offset);
             if (record != null && tryAddRecord(record)) {
                 offset += record.encoded().getLength();
-            } else if (record == null && offset >= syncPoint && offset > damageEndOffset && file.isTornAt(offset)) {
+            } else if (record == null && offset > damageEndOffset && tailTest.isTail(offset)) {
                 end = End.TAIL;
             } else if (offset < file.getSize()) {
                 offset = file.skipRecord(offset);
@@ -109,11 +144,14 @@ public final class FileScan {
         try {
             switch (record.getType()) {
                 case FILE_HEADER -> {}
-                case STATE -> state = record.copyRecord().decodeBody(RecordType.STATE, LogState::read);
+                case STATE -> {
+                    state = record.copyRecord().decodeBody(RecordType.STATE, LogState::read);
+                    signingRecord = state.safetyRecords().get(SafetyRecordKeys.SIGNING_KEY);
+                }
                 case SAFETY -> {
-                    if (state != null) {
-                        state.readSafetyRecord(new ByteReader(record.getBody()));
-                    }
+                    LogState target = state != null ? state : LogState.createEmpty(number);
+                    target.readSafetyRecord(new ByteReader(record.getBody()));
+                    signingRecord = target.safetyRecords().getOrDefault(SafetyRecordKeys.SIGNING_KEY, signingRecord);
                 }
                 case UNIT -> maxUnitRound = Math.max(maxUnitRound, UnitRecords.readRound(record));
                 case SEAL -> end = End.SEAL;
@@ -143,6 +181,7 @@ public final class FileScan {
             stateBeforeDamage = state;
         }
         state = null;
+        signingRecord = null;
         damageEndOffset = endOffset;
     }
 }

@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.DiskFile;
-import org.nauset.storage.disk.DiskFullException;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.SplitRecord;
@@ -166,7 +165,6 @@ public final class LogWriter {
             if (!tasks.hasFailed()) {
                 writeRecords();
                 syncRecords();
-                openSegments.firstEntry().getValue().sync();
             }
         }
     }
@@ -217,29 +215,9 @@ public final class LogWriter {
             content = Bytes.wrap(mergeBuffer.array()).slice(0, mergeBuffer.position());
         }
         long location = batch.getFirst().location();
-        try {
-            getOpenSegment(location).write(Locations.getOffset(location), content);
-        } catch (DiskFullException exception) {
-            truncateShortWrite(location);
-            throw exception;
-        }
+        getOpenSegment(location).write(Locations.getOffset(location), content);
         batch.forEach(record -> unwrittenRecords.remove(record.location()));
         written = new Progress(batch.getLast().getEndLocation(), written.totalBytes() + content.getLength());
-    }
-
-    /**
-     * Durably removes a failed write at location that ended within a sector. After the retry, a power loss could otherwise
-     * keep that version of the sector with a later file size, which recovery cannot distinguish from damage.
-     */
-    private void truncateShortWrite(long location) throws IOException {
-        long sizeBytes = getOpenSegment(location).getSize();
-        if (sizeBytes > Locations.getOffset(location) && sizeBytes % DiskFile.SECTOR_BYTES != 0) {
-            // Linux reports a writeback error once per file descriptor, and the sync executor must receive it too.
-            try (DiskFile file = SegmentFormat.openForWriting(files, Locations.getSegment(location))) {
-                file.truncate(Locations.getOffset(location));
-                file.sync();
-            }
-        }
     }
 
     private void scheduleSync() {
@@ -262,8 +240,9 @@ public final class LogWriter {
         }
         DiskFile file = getOpenSegment(target.endLocation());
         file.sync();
-        // Written before any acknowledgement, so it survives a killed process. The next fsync makes it durable.
+        // Recovery discards invalid bytes above the sync point, so it must be durable before any acknowledgement.
         SegmentFormat.writeSyncPoint(file, target.endLocation());
+        file.sync();
         durableBytes = target.totalBytes();
         if (tasks.isRunning() && hasDurableWaiter()) {
             tasks.submitCallback(this::notifySyncWaiters);

@@ -57,6 +57,11 @@ public final class SegmentFormat {
         return record.decodeBody(RecordType.SYNC_POINT, ByteReader::readLong);
     }
 
+    /** False if the sync point is damaged. It is written within one sector, so no crash explains that. */
+    public static boolean hasValidSyncPoint(RecordFile file) throws IOException {
+        return file.findRecord(SYNC_POINT_OFFSET) != null;
+    }
+
     public static void writeRecord(DiskFile file, StoredRecord record) throws IOException {
         file.write(Locations.getOffset(record.location()), record.encoded());
     }

@@ -184,7 +184,7 @@ public final class OfflineDirectory {
         try {
             table = scannedTables.get(version);
         } catch (ExecutionException readError) {
-            // The index finds the blocks beside a bad sector.
+            // The index finds the readable blocks.
             table = loadTable(number);
         }
         BlockRow row = table.findRow(candidate -> candidate.height() == height);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.FileGroup;
@@ -21,6 +22,7 @@ import org.nauset.storage.index.LogBlocks;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.FileScan;
 import org.nauset.storage.log.FileTable;
+import org.nauset.storage.log.LogCursor;
 import org.nauset.storage.log.LogState;
 import org.nauset.storage.log.ReplayWindow;
 import org.nauset.storage.log.SegmentFormat;
@@ -42,7 +44,8 @@ public final class LogRecovery {
             LogState state,
             long endLocation,
             ReplayWindow replayWindow,
-            @Nullable Snapshot snapshot) {}
+            @Nullable Snapshot snapshot,
+            boolean isLiveDataLost) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
     private static final int REWRITE_BUFFER_BYTES = 1 << 20;
@@ -58,8 +61,8 @@ public final class LogRecovery {
     private LogRecovery(LogDirectory directory, LogBlocks blocks) throws IOException {
         this.directory = directory;
         this.blocks = blocks;
-        files = directory.files();
-        tail = LogTail.findTail(directory);
+        files = directory.files().maskBadSectors();
+        tail = LogTail.findTail(new LogDirectory(files, directory.listing()));
         state = tail.state();
     }
 
@@ -86,7 +89,9 @@ public final class LogRecovery {
             LOGGER.warn(
                     "Damage in directory={} may have removed safety records or recent units; the validator recovers as if its disk were empty",
                     files.getDisk());
-            state.safetyRecords().remove(SigningState.RECORD_KEY);
+            // With the record, an operator can remove the mark if too many validators recover at once.
+            Bytes markedRecord = SigningState.createMarkedRecord(tail.findProvenSigningRecord());
+            state.safetyRecords().compute(SigningState.RECORD_KEY, (_, _) -> markedRecord);
             state = state.withReplayLocation(SegmentFormat.getFirstLocation(newSegment));
             replayWindow = new ReplayWindow(state.replayLocation());
         }
@@ -97,7 +102,7 @@ public final class LogRecovery {
         if (previousTable != null && (previousTable.blocks().isEmpty() || previousTable.hasDamage())) {
             blocks.buildDeferredIndex();
         }
-        return new RecoveredLog(state, endLocation, replayWindow, snapshot);
+        return new RecoveredLog(state, endLocation, replayWindow, snapshot, isLiveDataLost);
     }
 
     private void loadBlocks() throws IOException {
@@ -117,10 +122,12 @@ public final class LogRecovery {
         long storedHeight = blocks.getCoverage().heights().findAbsent(snapshotHeight + 1) - 1;
         byte[] buffer = new byte[CHECK_BUFFER_BYTES];
         long height = snapshotHeight;
-        while (height < storedHeight
-                && blocks.readBlock(height + 1, (cursor, row) -> BlockRecords.checkRecords(cursor, row, buffer))
-                        != null) {
-            height++;
+        try (LogCursor cursor = new LogCursor(files)) {
+            while (height < storedHeight
+                    && blocks.readBlock(height + 1, (_, row) -> BlockRecords.checkRecords(cursor, row, buffer))
+                            != null) {
+                height++;
+            }
         }
         isLiveDataLost |= height < Math.max(storedHeight, state.requiredHeight());
         return height;

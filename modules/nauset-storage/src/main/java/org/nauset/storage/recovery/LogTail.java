@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.RecordFile;
@@ -58,6 +59,17 @@ public record LogTail(NavigableMap<Long, FileScan> scans, LogState state, long s
         return scans.isEmpty() ? 0 : scans.lastKey();
     }
 
+    /** The signing record, if the intact end of the log proves that no later one was written. */
+    @Nullable
+    Bytes findProvenSigningRecord() {
+        for (FileScan scan : scans.descendingMap().values()) {
+            if (scan.findSigningRecord() != null || scan.getTable().hasDamage()) {
+                return scan.findSigningRecord();
+            }
+        }
+        return null;
+    }
+
     /** The table of the last segment, if that can be sealed. */
     @Nullable
     FileTable findOpenTable() {
@@ -76,7 +88,9 @@ public record LogTail(NavigableMap<Long, FileScan> scans, LogState state, long s
 
     private static boolean hasSyncPoint(StoreFiles files, long number) throws IOException {
         try (RecordFile file = files.openFile(FileKind.SEGMENT, number)) {
-            return SegmentFormat.readSyncPoint(file) > 0;
+            // A damaged one may have covered the segment's records.
+            return SegmentFormat.readSyncPoint(file) > 0
+                    || (!SegmentFormat.hasValidSyncPoint(file) && file.getSize() > SegmentFormat.FIRST_RECORD_OFFSET);
         }
     }
 }

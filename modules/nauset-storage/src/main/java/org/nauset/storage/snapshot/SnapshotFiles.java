@@ -34,7 +34,7 @@ public final class SnapshotFiles {
     private final NavigableSet<Long> heights = new TreeSet<>();
 
     public SnapshotFiles(LogDirectory directory) {
-        files = directory.files();
+        files = directory.files().maskBadSectors();
         directory.listing().getNumbers(FileKind.SNAPSHOT).forEach(heights::add);
     }
 

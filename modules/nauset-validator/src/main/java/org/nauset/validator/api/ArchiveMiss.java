@@ -1,9 +1,13 @@
 package org.nauset.validator.api;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -27,6 +31,42 @@ final class ArchiveMiss {
         CoreStatus status = context.getStatus().core();
         certifiedHeight = status.certifiedHeight();
         decidedHeight = status.decidedHeight();
+    }
+
+    /** For a final position that no readable block holds. */
+    static ApiError createPositionError(BlockArchive archive, long position) {
+        if (position < archive.getFirstRetainedPosition()) {
+            return createPrunedError(archive);
+        }
+        List<LongRanges.Range> gaps = archive.getAbandonedHeights().listRanges();
+        int lowIndex = 0;
+        int highIndex = gaps.size() - 1;
+        while (lowIndex <= highIndex) {
+            int index = (lowIndex + highIndex) >>> 1;
+            LongRanges.Range gap = gaps.get(index);
+            CertifiedBlock earlier = archive.readBlock(gap.first() - 1);
+            CertifiedBlock later = archive.readBlock(gap.last() + 1);
+            if (later != null && position >= later.getHeader().firstPosition()) {
+                lowIndex = index + 1;
+            } else if (later != null
+                    && earlier != null
+                    && position >= earlier.getHeader().getEndPosition()) {
+                return createAbandonedError(later.getHeader().firstPosition());
+            } else {
+                highIndex = index - 1;
+            }
+        }
+        return createMissingError(archive, "position=" + position);
+    }
+
+    /** For a query that needs one of the missing blocks from firstHeight up to later. */
+    static ApiError createGapError(BlockArchive archive, long firstHeight, BlockHeader later, String description) {
+        if (later.firstPosition() <= archive.getFirstRetainedPosition()) {
+            return createPrunedError(archive);
+        }
+        return archive.getAbandonedHeights().containsAll(LongRanges.of(firstHeight, later.height() - 1))
+                ? createAbandonedError(later.firstPosition())
+                : createMissingError(archive, description);
     }
 
     static ApiError createPrunedError(BlockArchive archive) {
@@ -57,7 +97,7 @@ final class ArchiveMiss {
 
     /** Whether the archive holds every retained block that was certified at the first miss. */
     boolean isArchiveComplete() {
-        return archive.findMissingHeight(1) > certifiedHeight;
+        return findExpectedHeight(archive.getAbandonedHeights()) > certifiedHeight;
     }
 
     /**
@@ -69,13 +109,39 @@ final class ArchiveMiss {
         if (!hasExpired()) {
             return null;
         }
-        long missingHeight = archive.findMissingHeight(1);
+        LongRanges abandonedHeights = archive.getAbandonedHeights();
+        long missingHeight = findExpectedHeight(abandonedHeights);
         if (missingHeight <= certifiedHeight) {
             return createMissingError(archive, "the history from missingHeight=" + missingHeight);
         }
-        return missingHeight > decidedHeight && archive.getFirstRetainedPosition() > 0
-                ? createPrunedError(archive)
-                : null;
+        if (missingHeight <= decidedHeight) {
+            return null;
+        }
+        if (abandonedHeights.getLast() > archive.getFirstRetainedHeight()) {
+            return createPrunedError(archive).toBuilder()
+                    .setMessage("this validator lacks blocks up to height=" + abandonedHeights.getLast()
+                            + " that no peer supplies")
+                    .build();
+        }
+        return archive.getFirstRetainedPosition() > 0 ? createPrunedError(archive) : null;
+    }
+
+    /** The lowest missing height that this validator expects to store. */
+    private long findExpectedHeight(LongRanges abandonedHeights) {
+        long height = archive.findMissingHeight(1);
+        while (abandonedHeights.contains(height)) {
+            height = archive.findMissingHeight(abandonedHeights.findAbsent(height));
+        }
+        return height;
+    }
+
+    private static ApiError createAbandonedError(long nextPosition) {
+        return ApiError.newBuilder()
+                .setCode(ErrorCode.PRUNED)
+                .setMessage("this validator lacks entries below firstRetainedPosition=" + nextPosition
+                        + " that no peer supplies")
+                .setFirstRetainedPosition(nextPosition)
+                .build();
     }
 
     private long getElapsedMillis() {

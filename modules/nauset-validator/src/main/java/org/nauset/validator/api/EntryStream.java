@@ -94,8 +94,7 @@ final class EntryStream {
         if (block == null) {
             miss = miss == null ? new ArchiveMiss(context) : miss;
             if (miss.hasExpired()) {
-                throw new RefusalException(
-                        ArchiveMiss.createMissingError(context.archive(), "position=" + nextPosition));
+                throw new RefusalException(ArchiveMiss.createPositionError(context.archive(), nextPosition));
             }
             selectStep().scheduleRetry(miss);
         }

@@ -101,10 +101,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
         BlockArchive archive = context.archive();
         Receipt receipt = ArchiveQueries.findReceipt(archive, position);
         if (receipt == null) {
-            throw new RefusalException(
-                    position < archive.getFirstRetainedPosition()
-                            ? ArchiveMiss.createPrunedError(archive)
-                            : ArchiveMiss.createMissingError(archive, "position=" + position));
+            throw new RefusalException(ArchiveMiss.createPositionError(archive, position));
         }
         checkAccess(caller, receipt.leaf().memberIndex());
         return ApiMessages.encodeReceipts(List.of(receipt));
@@ -128,10 +125,11 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
             throw createNotFound("block time has not reached time=" + Instant.ofEpochMilli(timestampMillis));
         }
         if (search.hasGap()) {
-            throw new RefusalException(
-                    search.later().header().firstPosition() <= archive.getFirstRetainedPosition()
-                            ? ArchiveMiss.createPrunedError(archive)
-                            : ArchiveMiss.createMissingError(archive, description));
+            throw new RefusalException(ArchiveMiss.createGapError(
+                    archive,
+                    search.earlier() == null ? 1 : search.earlier().header().height() + 1,
+                    search.later().header(),
+                    description));
         }
         return TimeBoundary.newBuilder()
                 .setEarlierCheckpoint(ApiMessages.toByteString(

@@ -76,8 +76,13 @@ public final class ConsensusMetrics {
         addGauge("next_position", "The number of final entries.", CoreStatus::nextPosition);
         addGauge(
                 "missing_block_height",
-                "The lowest block that backfill has yet to store, or 0.",
-                CoreStatus::missingBlockHeight);
+                "The lowest block that backfill has yet to store, whether or not a peer supplies it, or 0.",
+                current -> Math.max(
+                        0,
+                        current.backfill()
+                                .missingHeights()
+                                .unite(current.backfill().unobtainableHeights())
+                                .getFirst()));
         addGauge(
                 "missing_blocks",
                 "Blocks that backfill has yet to fetch.",

@@ -27,6 +27,7 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.storage.LogStore;
+import org.nauset.storage.StartReserve;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.Disk;
@@ -202,7 +203,7 @@ final class ValidatorAssembly {
                 callbacks,
                 termination::reportFailure);
         Disk disk = new TimedDisk(extensions.decorateDisk(new LocalDisk(storage.dataDirectory())), histograms.fsync());
-        return resources.addResource(LogStore.open(disk, settings, executors));
+        return resources.addResource(StartReserve.openStore(disk, settings, executors));
     }
 
     private Executor createStoreExecutor(String poolName, int threadCount) {

@@ -8,10 +8,13 @@ import static org.nauset.validator.api.ApiFixture.startCall;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FindTimeRequest;
@@ -77,6 +80,47 @@ final class HistoryServiceTest {
         assertError(findTime(51), ErrorCode.NOT_FOUND);
         fixture.ledger.deleteBlocksBelow(blocks.get(2));
         assertError(findTime(20), ErrorCode.PRUNED);
+    }
+
+    @Test
+    void answersConclusivelyDespiteAGapThatNoPeerSupplies() throws Exception {
+        List<CertifiedBlock> blocks = new ArrayList<>();
+        for (int index = 0; index < 7; index++) {
+            fixture.ledger.timestampMillis = 10L * index;
+            blocks.add(index % 2 == 1 ? fixture.applyBlock(2, getGateway(0)) : fixture.appendBlock(2, getGateway(0)));
+        }
+        fixture.ledger.abandonedHeights = LongRanges.ofValues(
+                LongStream.of(1, 3, 5).map(index -> blocks.get((int) index).getHeight()));
+        NausetHistoryStub stub = connectAs(READER);
+
+        for (long position : List.of(2, 7, 10)) {
+            ApiError error = startCall(
+                            stub::findReceipt,
+                            FindReceiptRequest.newBuilder()
+                                    .setPosition(position)
+                                    .build())
+                    .waitForError();
+            assertThat(error.getCode()).isEqualTo(ErrorCode.PRUNED);
+            assertThat(error.getFirstRetainedPosition()).isEqualTo(position / 2 * 2 + 2);
+        }
+        assertError(
+                startCall(
+                        fixture.connectAs(READER)::readEntries,
+                        ReadEntriesRequest.newBuilder().setFromPosition(6).build()),
+                ErrorCode.PRUNED);
+        assertError(findTime(30), ErrorCode.PRUNED);
+        FindReceiptRequest.Builder bySequence = FindReceiptRequest.newBuilder()
+                .setGatewayId(ApiMessages.toByteString(getGateway(0).getId().toBytes()));
+        assertError(startCall(stub::findReceipt, bySequence.setSequence(2).build()), ErrorCode.PRUNED);
+        assertError(startCall(stub::findReceipt, bySequence.setSequence(5000).build()), ErrorCode.NOT_FOUND);
+
+        fixture.ledger.abandonedHeights = LongRanges.of(blocks.get(1).getHeight());
+        assertError(
+                startCall(
+                        stub::findReceipt,
+                        FindReceiptRequest.newBuilder().setPosition(7).build()),
+                ErrorCode.UNAVAILABLE);
+        assertError(startCall(stub::findReceipt, bySequence.setSequence(6).build()), ErrorCode.UNAVAILABLE);
     }
 
     @Test

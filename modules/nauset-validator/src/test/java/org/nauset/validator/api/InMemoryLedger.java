@@ -41,6 +41,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     volatile long uncertifiedEntryCount;
 
     volatile boolean hasUnreadableBlocks;
+    volatile LongRanges abandonedHeights = LongRanges.EMPTY;
     volatile long timestampMillis;
     volatile long height;
     volatile long nextPosition;
@@ -194,6 +195,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
             missingHeight++;
         }
         return missingHeight;
+    }
+
+    @Override
+    public LongRanges getAbandonedHeights() {
+        return abandonedHeights;
     }
 
     @Override

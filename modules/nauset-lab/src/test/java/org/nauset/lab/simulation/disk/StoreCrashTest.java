@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import org.nauset.protocol.unit.UnitReference;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.ManualExecutors;
+import org.nauset.storage.StartReserve;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestLedger;
@@ -161,6 +163,31 @@ class StoreCrashTest {
                     .isTrue();
         }
         fixture.getArchive().getStoredHeights().forEach(height -> fixture.assertStored(height, height));
+    }
+
+    @Test
+    void startsAndRemovesOldBlocksWithoutAnyFreeByte() {
+        StoreSettings settings = SETTINGS.withMinFreeDiskBytes(100_000);
+        StartReserve.openStore(disk, settings, new ManualExecutors().createStoreExecutors())
+                .close();
+        try (TestStore fixture = new TestStore(disk, settings)) {
+            fixture.runRounds(1, 200);
+        }
+        disk.setCapacityBytes(disk.getUsedBytes() - 1000);
+        ManualExecutors executors = new ManualExecutors();
+        assertThatThrownBy(() -> LogStore.open(disk, settings, executors.createStoreExecutors()))
+                .hasMessageContaining("No space left");
+
+        try (LogStore store =
+                StartReserve.openStore(disk, settings.withRetention(1, null), executors.createStoreExecutors())) {
+            store.setFloor(101, 200);
+            for (long nowMillis = 0; nowMillis < 1000; nowMillis += 100) {
+                store.runMaintenance(nowMillis);
+                executors.runAllTasks();
+            }
+            assertThat(store.getSafetyRecords()).containsKey("signing");
+            assertThat(store.getArchive().getFirstRetainedHeight()).isGreaterThan(1);
+        }
     }
 
     @Test

@@ -70,10 +70,10 @@ class StoredFormatTest {
 
     /** Copies the files of source to a new directory of the same name in targetParent, and returns that. */
     static Path copyDirectory(Path source, Path targetParent) throws IOException {
-        Path target = Files.createDirectory(targetParent.resolve(source.getFileName()));
-        try (Stream<Path> files = Files.list(source)) {
+        Path target = targetParent.resolve(source.getFileName());
+        try (Stream<Path> files = Files.walk(source)) {
             for (Path file : files.toList()) {
-                Files.copy(file, target.resolve(file.getFileName()));
+                Files.copy(file, target.resolve(source.relativize(file)));
             }
         }
         return target;

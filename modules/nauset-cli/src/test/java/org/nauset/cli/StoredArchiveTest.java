@@ -1,7 +1,12 @@
 package org.nauset.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -27,6 +32,8 @@ import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.disk.ForwardingDisk;
 import org.nauset.storage.disk.LocalDisk;
+import org.nauset.storage.file.FileKind;
+import org.slf4j.LoggerFactory;
 
 /** The data and archive directories that release 0.1.0 wrote with scripts/generate-archive-fixture. */
 class StoredArchiveTest {
@@ -119,6 +126,37 @@ class StoredArchiveTest {
                 .contains("\"problem\":\"gap\",\"first_height\":1,");
         CommandResult.runCommand(directory, "", "export", "--genesis", GENESIS_FILE, dataDirectory, archiveDirectory)
                 .assertFailure("position=0 is not stored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logsTheEndOfTheConversionAtEachStartUnlessABlockIsLost(boolean isBlockLost) throws IOException {
+        if (isBlockLost) {
+            Path segment = archiveDirectory.resolve(FileKind.SEGMENT.formatName(5));
+            Files.writeString(
+                    segment, Files.readString(segment, ISO_8859_1).replaceFirst("0{100}", "1".repeat(100)), ISO_8859_1);
+        }
+        StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0)
+                .withRetention(StoreSettings.UNLIMITED_RETENTION, new LocalDisk(archiveDirectory));
+        Logger logger = (Logger) LoggerFactory.getLogger("org.nauset.storage.history");
+        ListAppender<ILoggingEvent> events = new ListAppender<>();
+        events.start();
+        logger.addAppender(events);
+        logger.setLevel(Level.INFO);
+        try (TestStore fixture = new TestStore(new LocalDisk(dataDirectory), settings)) {
+            fixture.advanceTime(12_000);
+            fixture.restartStore();
+            fixture.advanceTime(1000);
+        } finally {
+            logger.setLevel(null);
+            logger.detachAppender(events);
+        }
+
+        assertThat(events.list)
+                .map(ILoggingEvent::getFormattedMessage)
+                .filteredOn(message ->
+                        message.startsWith("Converted the segments") && message.contains(archiveDirectory.toString()))
+                .hasSize(isBlockLost ? 0 : 2);
     }
 
     @Test

@@ -255,7 +255,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     @Override
     public void readEntries(ReadEntriesRequest request, StreamObserver<EntryChunk> responses) {
         if (request.getFromPosition() < firstRetainedPosition && behavior != Behavior.SILENT) {
-            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test")));
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test").toBuilder()
+                    .setFirstRetainedPosition(firstRetainedPosition)
+                    .build()));
             return;
         }
         AtomicInteger blockIndex = new AtomicInteger(behavior == Behavior.SKIP_FIRST ? 1 : 0);

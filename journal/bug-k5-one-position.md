@@ -20,3 +20,8 @@ the promise check rightly expects it to survive.
 
 **Cost.** One more round trip to a quorum before a receipt is printed, and a new field in `GatewayStatus`. Validators of earlier
 releases omit it, and give no protection.
+
+**Still open.** Validators remember claims only in memory. If the first process stays cut off until more than f validators have
+restarted after the second one's payment, both still print that position. `GatewayClaimsTest.reportsTheOrdinalsThatAnotherClaimHasSeenBeforeARestart`
+is expected to fail. The remaining fix is a durable record of each key's last claim, written before the grant. It was not attempted. Its
+difficulty is a validator that was down when a claim began: it must not contest that claim's entries, or ordinary crashes end `submit`.

@@ -2,16 +2,12 @@ package org.nauset.cli;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Turns {@code --validator} options into member indexes of the running cluster. */
 public final class ValidatorSelection {
@@ -35,20 +31,11 @@ public final class ValidatorSelection {
                 : requestedIndexes.stream().distinct().toList();
     }
 
-    /** Any reply makes context learn its sender's epoch. Unlike ClusterClient.fetchEpochs, this asks each validator once. */
     private static void updateCommittee(ClientContext context, Credentials credentials) {
-        ExecutorService executor = Executors.newFixedThreadPool(
-                MAX_PARALLEL_CALLS, Thread.ofVirtual().factory());
         try (ClusterClient client = new ClusterClient(context, credentials)) {
-            executor.invokeAny(context.listValidators(credentials).stream()
-                    .<Callable<ValidatorStatus>>map(index -> () -> client.getStatus(index))
-                    .toList());
-        } catch (ExecutionException _) {
+            client.fetchEpochs();
+        } catch (ClientException _) {
             // No validator answers. The command reports that for each member of the known committee.
-        } catch (InterruptedException e) {
-            throw new CommandException("interrupted while asking for the epoch", e);
-        } finally {
-            executor.shutdownNow();
         }
     }
 }

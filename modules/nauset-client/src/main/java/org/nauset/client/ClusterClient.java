@@ -93,10 +93,11 @@ public final class ClusterClient implements AutoCloseable {
                 .thenApply(reply -> decodeIdentity(connection.getValidatorIndex(), reply, clientId)));
     }
 
-    /** The verified epochs, up to the newest one of a validator that answers. A lagging or lying one may conceal later ones. */
+    /** The verified epochs, up to the newest one that a quorum knows of. If fewer validators answer, they may conceal later ones. */
     public EpochChain fetchEpochs() {
         // The reply is delayed until the proofs of the validator's epoch are verified.
-        findValue(connection -> connection.requestStatus(CALL_TIMEOUT));
+        CallbackGuard.checkMayBlock("A ClusterClient query");
+        caller.callQuorum(connection -> connection.requestStatus(CALL_TIMEOUT), "no validator answered the query");
         return context.getEpochChain();
     }
 

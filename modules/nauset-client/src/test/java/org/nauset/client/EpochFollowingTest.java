@@ -98,6 +98,15 @@ final class EpochFollowingTest {
     }
 
     @Test
+    void fetchesAnEpochThatTheFirstValidatorsConceal() {
+        cluster.getValidators().subList(4, 7).forEach(validator -> validator.setEpochProofs(firstProof));
+
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getReaderCredentials())) {
+            assertThat(client.fetchEpochs().getNewest().getNumber()).isOne();
+        }
+    }
+
+    @Test
     void readerLeavesARemovedValidator() {
         Gateway gateway = cluster.openGateway(2);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {

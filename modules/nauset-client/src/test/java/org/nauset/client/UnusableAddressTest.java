@@ -25,7 +25,7 @@ final class UnusableAddressTest {
     UnusableAddressTest() throws IOException {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"bank_0:1:2", "::1%no_interface"})
+    @ValueSource(strings = {"bank_0:1:2", "::1%no_interface", "127.1"})
     void treatsTheValidatorAsUnreachable(String host) {
         Map<Integer, NetworkAddress> addresses = new HashMap<>(Map.of(0, new NetworkAddress(host, 1)));
         List.of(1, 2, 3)

@@ -209,7 +209,12 @@ final class LineSubmitter {
     /** Returns null if submission has been stopped. */
     private @Nullable SubmittedLine submitWhenPossible(Bytes payload) throws InterruptedException {
         while (true) {
-            gateway.waitForCapacity().join();
+            try {
+                gateway.waitForCapacity().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (ExecutionException | TimeoutException e) {
+                // The cancellations of an earlier process's gaps can fill the gateway without any line.
+                throw new CommandException("no capacity within timeoutSeconds=" + timeout.toSeconds(), e);
+            }
             claim.waitUntilHeld(timeout);
             try {
                 return submitUnlessStopped(payload);

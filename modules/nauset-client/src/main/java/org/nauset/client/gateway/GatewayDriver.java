@@ -100,6 +100,9 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     /** True once a lookup has shown that the GatewayStart skips the receipt of an open number. */
     private boolean hasSkippedReceipt;
 
+    /** True from a review, which looks up a few late numbers, until one is found. All others are then looked up too. */
+    private boolean isSampling;
+
     private @Nullable Receipt revocation;
     private long timerMillis = Long.MAX_VALUE;
     private long reviewMillis;
@@ -271,14 +274,20 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             return;
         }
         completeInstruction(instruction, receipt);
-        if (!instruction.needsLookup && !hasSkippedReceipt) {
-            hasSkippedReceipt = true;
-            table.listSequences(open -> true, Integer.MAX_VALUE).forEach(lookups::addSequence);
+        hasSkippedReceipt = hasSkippedReceipt || !instruction.needsLookup;
+        if (isSampling) {
+            isSampling = false;
+            table.listSequences(open -> open.needsLookup || hasSkippedReceipt, Integer.MAX_VALUE)
+                    .forEach(lookups::addSequence);
         }
     }
 
     @Override
     public void handleFailedLookup(long sequence, ClientException error) {
+        if (sequence >= firstSequence && deferredRequests.containsKey(sequence)) {
+            lookups.retryElsewhere(sequence);
+            return;
+        }
         boolean isContradiction = error.getCode() == ErrorCode.NOT_FOUND
                 && !hasContradictedHint
                 && deferredRequests.containsKey(sequence);
@@ -480,6 +489,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                     historyCheckError == null ? "" : ", " + historyCheckError.getMessage());
         }
         if (hintedOpenSequence >= 0) {
+            isSampling = true;
             lookups.repeatLookups(table.listSequences(
                     instruction -> (isStalled && waitedMillis >= 2 * STALL_REPORT_MILLIS)
                             || instruction.needsLookup

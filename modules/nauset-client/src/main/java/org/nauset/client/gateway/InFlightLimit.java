@@ -29,7 +29,19 @@ final class InFlightLimit {
     /** A gap in the receipts that counts as a stall even if the blocks do not show one. */
     private static final long LONG_GAP_MILLIS = 4000;
 
+    /** A surge exceeds twice the usual rate by this many instructions in 3 s, which chance does not explain. */
+    private static final int MIN_SURGE_COUNT = 256;
+
+    private static final int USUAL_PERIOD_COUNT = 60;
+
     private final int burstCount;
+    private final long startMillis;
+    private final SlidingCounter recentSubmissions = new SlidingCounter(BACKLOG_PERIOD_COUNT, PERIOD_MILLIS);
+    private final SlidingCounter usualSubmissions = new SlidingCounter(USUAL_PERIOD_COUNT, PERIOD_MILLIS);
+
+    /** The last step's instructions in flight, less the outcomes since. */
+    private int remainingCount;
+
     private final SlidingCounter recentReceipts = new SlidingCounter(BACKLOG_PERIOD_COUNT, PERIOD_MILLIS);
     private final SlidingCounter earlierReceipts = new SlidingCounter(15, 2000);
     /** When the last receipt arrived, or the gateway last had nothing in flight. */
@@ -55,6 +67,7 @@ final class InFlightLimit {
     InFlightLimit(ProtocolParameters parameters, long nowMillis) {
         burstCount = BURST_UNIT_COUNT * parameters.maxUnitInstructions();
         progressMillis = nowMillis;
+        startMillis = nowMillis;
         periodStartMillis = nowMillis;
         recoveryEndMillis = nowMillis;
     }
@@ -69,6 +82,7 @@ final class InFlightLimit {
             hasHistory = true;
         }
         hasReceipt = true;
+        remainingCount--;
         recentReceipts.addCount(1, nowMillis);
         earlierReceipts.addCount(1, nowMillis);
         progressMillis = nowMillis;
@@ -87,7 +101,9 @@ final class InFlightLimit {
                                         earlierReceipts.getSum(nowMillis),
                                         nowMillis < recoveryEndMillis ? recoveryAllowance : 0)
                                 + 4L * SMALL_COUNT;
-        boolean isRecovering = nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis);
+        boolean isSurge = detectSurge(inFlightCount, nowMillis);
+        // A surge makes blocks slow and irregular, which is then no disruption.
+        boolean isRecovering = !isSurge && (nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis));
         boolean isExcessive =
                 !wasIdle && (isRecovering ? isAboveUsualRate : inFlightCount > receiptCount + SMALL_COUNT);
         boolean isRefused = congestion.isRefused(nowMillis) && router.hasBacklog(nowMillis);
@@ -100,8 +116,9 @@ final class InFlightLimit {
             if (isExcessive
                     ? hasRefused || inFlightCount >= referenceCount
                     : hasRefused && overloadScore >= OVERLOAD_SCORE) {
-                // In a full cluster, periods without a receipt are part of the overload; otherwise, of a failover.
-                step = Math.min(periodCount, congestion.isClusterFull() ? MAX_SCORE_STEP : 1);
+                // In a full cluster or a surge, periods without a receipt are part of the overload; otherwise, of a
+                // failover.
+                step = Math.min(periodCount, congestion.isClusterFull() || isSurge ? MAX_SCORE_STEP : 1);
             }
             if (overloadScore == 0) {
                 referenceCount = inFlightCount;
@@ -125,6 +142,16 @@ final class InFlightLimit {
         return isConfirmed && nowMillis - progressMillis < PERIOD_MILLIS
                 ? receiptCount + burstCount
                 : Integer.MAX_VALUE;
+    }
+
+    /** Whether the application has submitted at over twice its usual rate in the last 3 s. */
+    private boolean detectSurge(int inFlightCount, long nowMillis) {
+        recentSubmissions.addCount(inFlightCount - remainingCount, nowMillis);
+        usualSubmissions.addCount(inFlightCount - remainingCount, nowMillis);
+        remainingCount = inFlightCount;
+        long periodCount = Math.min(USUAL_PERIOD_COUNT, 1 + (nowMillis - startMillis) / PERIOD_MILLIS);
+        return recentSubmissions.getSum(nowMillis)
+                > MIN_SURGE_COUNT + 2 * BACKLOG_PERIOD_COUNT * usualSubmissions.getSum(nowMillis) / periodCount;
     }
 
     /** The wait for a first receipt counts from half the length, because no earlier block can show a stall. */

@@ -54,7 +54,8 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         ErrorTally errors;
 
         boolean hasAnswer(int validatorIndex) {
-            return denyingValidators.get(validatorIndex) || (errors != null && errors.hasPrunedAnswer(validatorIndex));
+            // The rule for PRUNED needs a new denial.
+            return errors == null ? denyingValidators.get(validatorIndex) : errors.hasPrunedAnswer(validatorIndex);
         }
     }
 
@@ -106,6 +107,11 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     void repeatLookups(List<Long> sequences) {
         needsNextValidator = needsNextValidator || (lookups.isEmpty() && !sequences.isEmpty());
         sequences.forEach(this::addSequence);
+    }
+
+    void retryElsewhere(long sequence) {
+        needsNextValidator = true;
+        addSequence(sequence);
     }
 
     /** From now on no number can become final, so NOT_FOUND from f + 1 validators that have the revocation decides a lookup. */

@@ -42,6 +42,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
     private final List<Receipt> receipts = new ArrayList<>();
     private final List<Long> sentSequences = new ArrayList<>();
+    private final Map<Long, Receipt> receiptsBySequence = new HashMap<>();
+    private boolean isRevoked;
     private final Map<Integer, Fault> faults = new HashMap<>();
 
     /** The connections with a lower number deliver nothing any more. */
@@ -58,8 +60,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
     /** Does nothing if the number is final or the gateway is revoked. */
     public void addEntry(EntryKind kind, long sequence, Bytes payload) {
-        if ((!kind.isRegistration() && findReceipt(sequence).isPresent())
-                || receipts.stream().anyMatch(receipt -> receipt.leaf().kind() == EntryKind.REVOCATION)) {
+        if ((!kind.isRegistration() && findReceipt(sequence).isPresent()) || isRevoked) {
             return;
         }
         int ordinal = receipts.size();
@@ -69,6 +70,10 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                 ordinal + 1L, Digest.ZERO, ordinal, 1, 0, Digest.ZERO, Digest.ZERO, getMillis(), Digest.ZERO, 0);
         receipts.add(new Receipt(
                 leaf, Bytes.EMPTY, new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES]))));
+        isRevoked = kind == EntryKind.REVOCATION;
+        if (!kind.isRegistration()) {
+            receiptsBySequence.put(sequence, receipts.get(ordinal));
+        }
     }
 
     /** One element per copy of an envelope. */
@@ -86,10 +91,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
     }
 
     private Optional<Receipt> findReceipt(long sequence) {
-        return receipts.stream()
-                .filter(receipt -> !receipt.leaf().kind().isRegistration()
-                        && receipt.leaf().sequence() == sequence)
-                .findFirst();
+        return Optional.ofNullable(receiptsBySequence.get(sequence));
     }
 
     private final class Connection implements GatewayConnection {
@@ -123,6 +125,13 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                             .build();
             };
             scheduleReply(1, () -> listener.handleStatus(status), listener::handleFailure);
+            if (connectionNumber < firstLiveConnection) {
+                scheduleTask(STATUS_TIMEOUT_MILLIS, () -> {
+                    if (!isClosed) {
+                        listener.handleStatus(null);
+                    }
+                });
+            }
         }
 
         @Override

@@ -21,6 +21,7 @@ import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Outcome.Status;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /** The outcomes of a gateway whose key has earlier entries, in simulated time. Validator 0 is its home, and f is 5. */
 class GatewayHistoryTest {
@@ -80,6 +81,18 @@ class GatewayHistoryTest {
         assertThat(runForStatuses(gateway.getResumedSubmissions())).containsExactly(Status.FINAL, Status.REVOKED);
         assertThatThrownBy(() -> gateway.submit(PAYLOAD)).hasMessageStartingWith("REVOKED");
         assertThat(ports.getConnectionCount()).isZero();
+    }
+
+    @Test
+    void learnsOfItsRevocationWhileIdleAlthoughItsValidatorLags() {
+        ports.addEntry(EntryKind.REVOCATION, 0, Bytes.EMPTY);
+        ports.setFault(Fault.LAGGING, 0, 1);
+        Gateway gateway = openGateway(GatewayStart.FIRST_USE);
+
+        ports.runUntil(10_000);
+
+        assertThat(gateway.waitForTermination())
+                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.REVOKED);
     }
 
     @Test
@@ -153,6 +166,36 @@ class GatewayHistoryTest {
 
         ports.setFault(Fault.PRUNED, 10, 11);
         assertThatThrownBy(() -> runForStatuses(List.of(submission))).hasMessageContaining("PRUNED");
+    }
+
+    @Test
+    void reportsPrunedAfterTheRevocationAlthoughAValidatorDeniesTheReceipt() {
+        addPayments(0, 1);
+        ports.addEntry(EntryKind.REVOCATION, 0, Bytes.EMPTY);
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(Fault.EXAGGERATING, 3, 4);
+
+        Gateway gateway = openGateway(new GatewayStart(1, 1, Map.of(0L, PAYLOAD), Set.of()));
+
+        assertThatThrownBy(() -> runForStatuses(gateway.getResumedSubmissions()))
+                .hasMessageContaining("PRUNED:");
+    }
+
+    /** The receipts precede the start, or the gateway has delivered them. */
+    @ParameterizedTest
+    @ValueSource(longs = {600, 0})
+    void answersRepeatsPromptlyAlthoughItsValidatorDeniesThem(long nextNumber) {
+        addPayments(0, 600);
+        ports.setFault(Fault.EXAGGERATING, 0, 1);
+        Gateway gateway = openGateway(new GatewayStart(nextNumber, nextNumber, Map.of(), Set.of()));
+        ports.runUntil(1000);
+        List<Submission> submissions = LongStream.range(0, 600)
+                .mapToObj(sequence -> gateway.submit(sequence, PAYLOAD))
+                .toList();
+
+        ports.runUntil(6000);
+
+        assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
     }
 
     @Test

@@ -30,6 +30,26 @@ class InFlightLimitTest {
         assertThat(refusedCount).isEqualTo(earlierRefusedCount);
     }
 
+    @Test
+    void refusesASurgeWhoseReceiptsComeInRareBursts() {
+        offerLoad(1, 30_000);
+
+        for (int burstIndex = 0; burstIndex < 3; burstIndex++) {
+            for (int stepIndex = 0; stepIndex < 20; stepIndex++) {
+                nowMillis += 100;
+                inFlightCount += 1000;
+                assertThat(limit.computeLimit(inFlightCount, 0, router, nowMillis))
+                        .isPositive();
+            }
+            for (int count = 0; count < 4000; count++) {
+                inFlightCount--;
+                limit.recordOutcome(nowMillis);
+            }
+        }
+
+        assertThat(limit.computeLimit(inFlightCount, 0, router, nowMillis)).isLessThan(inFlightCount);
+    }
+
     private void offerLoad(int countPerMillisecond, int durationMillis) {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
             if (inFlightCount > 0) {

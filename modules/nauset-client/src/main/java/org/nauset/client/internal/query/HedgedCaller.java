@@ -2,8 +2,10 @@ package org.nauset.client.internal.query;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -62,6 +64,59 @@ public final class HedgedCaller implements AutoCloseable {
         long startNanos = System.nanoTime();
         return repeatInNewEpochs(
                 context, committee -> callCommittee(committee, query, startNanos, timeout, failureMessage));
+    }
+
+    /**
+     * Asks every validator, and returns once a quorum of the newest epoch has answered, or all calls have ended.
+     *
+     * @param query must end by itself
+     * @throws ClientException if no validator answers
+     */
+    public void callQuorum(Function<ValidatorConnection, CompletableFuture<?>> query, String failureMessage) {
+        Committee committee;
+        boolean hasAnswer = false;
+        ErrorTally errors = new ErrorTally(context::getCommittee);
+        do {
+            committee = context.getCommittee();
+            hasAnswer |= countAnswers(committee, query, errors) > 0;
+        } while (context.getCommittee().epoch() != committee.epoch());
+        if (!hasAnswer) {
+            throw errors.createFailure(failureMessage);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback queues both results and failures.
+    private int countAnswers(
+            Committee committee, Function<ValidatorConnection, CompletableFuture<?>> query, ErrorTally errors) {
+        List<ValidatorConnection> connections = new ArrayList<>();
+        BlockingQueue<Map.Entry<Integer, CompletableFuture<?>>> replies = new LinkedBlockingQueue<>();
+        int answerCount = 0;
+        try {
+            for (int validatorIndex : context.listValidators(credentials)) {
+                ValidatorConnection connection = openConnection(validatorIndex);
+                connections.add(connection);
+                CompletableFuture<?> reply = query.apply(connection);
+                reply.whenComplete((result, failure) -> replies.add(Map.entry(validatorIndex, reply)));
+            }
+            for (int replyCount = 0;
+                    replyCount < connections.size()
+                            && answerCount < committee.getQuorumSize()
+                            && context.getCommittee().epoch() == committee.epoch();
+                    replyCount++) {
+                Map.Entry<Integer, CompletableFuture<?>> reply = replies.take();
+                try {
+                    ClientException.joinCall(reply.getValue());
+                    answerCount++;
+                } catch (ClientException error) {
+                    errors.addError(reply.getKey(), error);
+                }
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        } finally {
+            connections.forEach(this::closeConnection);
+        }
+        return answerCount;
     }
 
     /** Repeats attempt if it fails after the epoch has changed, because it has then asked the wrong validators. */

@@ -36,6 +36,9 @@ final class Link {
     /** Longer than any path on Earth. It bounds the time that a validator gains by delaying its status. */
     private static final long MAX_ROUND_TRIP_MILLIS = 400;
 
+    /** A validator queues nothing of a request before its end, which takes a second at 1 Mbit/s. */
+    private static final int MAX_REQUEST_BYTES = 128 << 10;
+
     final int validatorIndex;
     final SendWindow window;
     final GatewayConnection connection;
@@ -147,6 +150,10 @@ final class Link {
         }
     }
 
+    boolean hasStatusTimedOut(long nowMillis) {
+        return nowMillis - statusRequestMillis >= GatewayConnection.STATUS_TIMEOUT_MILLIS * 9 / 10;
+    }
+
     /** The first status call leaves only now. */
     void recordHandshake(long nowMillis) {
         statusRequestMillis = nowMillis;
@@ -166,7 +173,7 @@ final class Link {
     /** Adds the envelope to the request that {@link #flushRequest} sends. */
     EnvelopeCopy addCopy(RoutedEnvelope envelope, long nowMillis) {
         if (request.size() == ApiMessages.MAX_REQUEST_ENVELOPES
-                || requestBytes + envelope.getSizeBytes() > ApiMessages.TARGET_MESSAGE_BYTES) {
+                || requestBytes + envelope.getSizeBytes() > MAX_REQUEST_BYTES) {
             flushRequest();
         }
         request.add(envelope.envelope);

@@ -42,6 +42,11 @@ final class LinkPool {
 
     private static final long BACKLOG_HANDSHAKE_HEDGE_MILLIS = 500;
 
+    /** Without a usable link or a sign of an outage, the number of handshakes doubles at this interval. */
+    private static final long SILENCE_HEDGE_MILLIS = 700;
+
+    private static final long SILENCE_STEP_MILLIS = 100;
+
     /** From this many open envelopes a gateway may have two recent handshakes, and one more for each factor of four. */
     private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 256;
 
@@ -304,6 +309,9 @@ final class LinkPool {
         long dueMillis = Math.min(
                 nextHomeMillis,
                 links.size() == targetCount && changedValidators.isEmpty() ? Long.MAX_VALUE : nextMaintenanceMillis);
+        if (demand.compareTo(Demand.FAILOVER) >= 0 && links.size() < targetCount && findSilenceMillis(nowMillis) >= 0) {
+            dueMillis = Math.min(dueMillis, nowMillis + SILENCE_STEP_MILLIS);
+        }
         return demand == Demand.NONE
                 ? dueMillis
                 : Math.min(
@@ -334,8 +342,9 @@ final class LinkPool {
                 && nowMillis >= nextReplacementMillis
                 && computeHandshakeAllowance(nowMillis) > 0) {
             nextReplacementMillis = nowMillis + drawReplacementDelay(0);
-            openNextLink(nowMillis);
-            if (links.size() > targetCount) {
+            if (!openNextLink(nowMillis)) {
+                reconnectSilentLink(nowMillis);
+            } else if (links.size() > targetCount) {
                 links.stream()
                         .filter(link -> link.validatorIndex != homeIndex && link.getState() != Link.State.CONNECTING)
                         .min(Comparator.comparing(LinkPool::isUsable).thenComparingLong(Link::getStateMillis))
@@ -351,7 +360,24 @@ final class LinkPool {
     private int computeHandshakeAllowance(long nowMillis) {
         long hedgeMillis = maxHandshakeCount > 1 ? BACKLOG_HANDSHAKE_HEDGE_MILLIS : HANDSHAKE_HEDGE_MILLIS;
         int attemptCount = Math.max(1, countConnecting(Long.MAX_VALUE, nowMillis) / maxHandshakeCount);
-        return maxHandshakeCount - countConnecting(hedgeMillis * attemptCount, nowMillis);
+        int doublingCount = (int) Math.min(BASE_LINK_COUNT, findSilenceMillis(nowMillis) / SILENCE_HEDGE_MILLIS);
+        return Math.max(
+                maxHandshakeCount - countConnecting(hedgeMillis * attemptCount, nowMillis),
+                Math.min(BASE_LINK_COUNT, 1 << doublingCount) - countConnecting(Long.MAX_VALUE, nowMillis));
+    }
+
+    /**
+     * The age of the oldest handshake if no link has answered, or else -1. Validators that are starting have refused
+     * connections before, whereas frozen ones stay silent.
+     */
+    private long findSilenceMillis(long nowMillis) {
+        if (indicatesOutage() || findNearest(link -> link.getState() != Link.State.CONNECTING) != null) {
+            return -1;
+        }
+        return links.stream()
+                .mapToLong(link -> nowMillis - link.getStateMillis())
+                .max()
+                .orElse(-1);
     }
 
     private void postponeMaintenance(long nowMillis) {
@@ -395,15 +421,30 @@ final class LinkPool {
         openLink(validatorIndex, nowMillis);
     }
 
-    private void openNextLink(long nowMillis) {
+    /** A connection can stop forwarding without a reset, as after a firewall's failover. */
+    private void reconnectSilentLink(long nowMillis) {
+        links.stream()
+                .filter(link -> link.getState() != Link.State.CONNECTING
+                        && link.isAwaitingStatus()
+                        && nowMillis - link.getStatusRequestMillis() >= HANDSHAKE_HEDGE_MILLIS)
+                .min(Comparator.comparingLong(Link::getStatusRequestMillis))
+                .ifPresent(link -> {
+                    closeLink(link, nowMillis);
+                    openLink(link.validatorIndex, nowMillis);
+                });
+    }
+
+    /** Returns false if every validator but home has a link. */
+    private boolean openNextLink(long nowMillis) {
         for (int count = 0; count < validatorOrder.length; count++) {
             int validatorIndex = validatorOrder[orderIndex];
             orderIndex = (orderIndex + 1) % validatorOrder.length;
             if (validatorIndex != homeIndex && findLink(validatorIndex) == null) {
                 openLink(validatorIndex, nowMillis);
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     private void openLink(int validatorIndex, long nowMillis) {

@@ -249,6 +249,12 @@ final class LossDetector {
         }
         // The intervals are one timeout for three probes, and then two.
         nextProbeMillis = nowMillis + (timing.getTimeoutMillis() * (probeCount++ < 3 ? 1 : 2));
+        if (isOrdered) {
+            // The gateway's own uplink may be the cause, and still holds these copies, so each move resends half as
+            // much.
+            long capBytes = lateLink.window.getInFlightBytes() / 2;
+            pool.getLinks().forEach(link -> link.window.capLimit(capBytes));
+        }
         for (int count = 0; isOrdered || count < PROBE_ENVELOPE_COUNT; count++) {
             EnvelopeCopy copy = lateLink.findOldestCopy();
             if (copy == null) {

@@ -340,6 +340,11 @@ public final class Router {
         public void handleStatus(@Nullable GatewayStatus status) {
             long nowMillis = ports.getMillis();
             boolean isNew = link.getState() == Link.State.CONNECTING;
+            if (status == null && !isNew && link.hasStatusTimedOut(nowMillis)) {
+                handleFailure(new ClientException(
+                        ErrorCode.UNAVAILABLE, "validatorIndex=" + link.validatorIndex + " has stopped answering"));
+                return;
+            }
             if (pool.findNearest(other -> other.getState() != Link.State.CONNECTING) == null) {
                 handleOnlyLink(nowMillis);
             }
@@ -352,6 +357,13 @@ public final class Router {
             }
             hasHadReadyLink = true;
             selector.recordStatus(link, status != null, nowMillis);
+            if (status != null
+                    && status.getNextOrdinal() > getNextOrdinal()
+                    && envelopes.getCount() == 0
+                    && nowMillis - timing.getReceiptMillis() >= timing.getTimeoutMillis()) {
+                // No envelope can become late, and so reveal a source that is cut off or withholds receipts.
+                sources.addSource(link, nowMillis);
+            }
             listener.handleStatus(link.validatorIndex, status);
             listener.handleEvent();
         }

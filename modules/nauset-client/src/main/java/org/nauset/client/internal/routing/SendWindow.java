@@ -100,6 +100,11 @@ final class SendWindow {
         reductionMillis = nowMillis;
     }
 
+    /** The limit then doubles per latency again. */
+    void capLimit(long capBytes) {
+        limitBytes = Math.min(limitBytes, Math.max(2 * smallBytes, capBytes));
+    }
+
     void extendPause(long endMillis) {
         pauseEndMillis = Math.max(pauseEndMillis, endMillis);
     }

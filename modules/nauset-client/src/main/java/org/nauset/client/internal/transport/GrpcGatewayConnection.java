@@ -44,7 +44,8 @@ final class GrpcGatewayConnection implements GatewayConnection {
 
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(STATUS_TIMEOUT_MILLIS);
 
-    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+    /** Covers a handshake between continents and a read from an archive. */
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientContext context;
     private final ValidatorConnection connection;

@@ -176,6 +176,17 @@ class SourceSelectorTest {
         assertThat(simulation.nowMillis).isLessThan(50_000);
     }
 
+    @Test
+    void receivesABlockThatTakesLongerThanAMinute() {
+        ReaderSimulation simulation = new ReaderSimulation(4, index -> 20, 50, 1);
+        simulation.idleFromMillis = 0;
+        simulation.linkBytesPerMilli = 5;
+
+        simulation.runFor(1_000_000);
+
+        assertThat(simulation.consumedPosition).isPositive();
+    }
+
     /** The first 21 validators are the nearest. */
     private static int computeRoundTripMillis(int validatorIndex) {
         return validatorIndex < 21 ? 2 : 15 + validatorIndex * 37 % 130;

@@ -1,0 +1,14 @@
+# A new gateway needed 4 to 8 s while f validators were frozen
+
+**Found by.** An independent tester (a model) of a record of clients' requests.
+
+**Symptom.** With its own validator and its first standbys frozen, the first receipts took up to 7.8 s.
+
+**Cause.** Handshakes began after 0, 1, 3 and 6 s, a schedule that protects cold validators.
+
+**Fix.** While no link has answered and there is no sign of an outage, the allowed handshakes double every 0.7 s, up to seven.
+Validators that are starting have refused connections before, and keep the slow schedule.
+
+**Test.** `SilentLinkTest.getsAReceiptInTimeAlthoughItsFirstFiveValidatorsAreFrozen`, which failed without the fix.
+
+**Cost.** Up to seven handshakes per new gateway if validators accept connections but are slow to answer.

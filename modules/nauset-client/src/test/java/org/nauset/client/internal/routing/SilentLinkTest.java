@@ -1,0 +1,84 @@
+package org.nauset.client.internal.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nauset.client.fake.ScriptedClusterPorts;
+import org.nauset.client.fake.ScriptedClusterPorts.Fault;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Submission;
+import org.nauset.protocol.encoding.Bytes;
+
+/** Connections that neither answer nor fail, in simulated time. */
+class SilentLinkTest {
+    private final ScriptedClusterPorts ports = new ScriptedClusterPorts();
+    private final Gateway gateway =
+            Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {});
+    private long nextSequence;
+
+    @Test
+    void getsAReceiptInTimeAlthoughItsFirstFiveValidatorsAreFrozen() {
+        Submission submission = gateway.submit(0, Bytes.EMPTY);
+        for (long endMillis = 1; endMillis <= 3000; endMillis++) {
+            ports.listDialedValidators().stream()
+                    .limit(5)
+                    .forEach(index -> ports.setFault(Fault.FROZEN, index, index + 1));
+            ports.runUntil(endMillis);
+        }
+
+        assertThat(submission.outcome()).isDone();
+    }
+
+    @Test
+    void replacesDeadConnectionsToAllValidators() {
+        submitUntil(10_000);
+        assertThat(ports.getConnectionCount()).isEqualTo(16);
+
+        ports.dropConnectionState();
+        Submission submission = gateway.submit(nextSequence++, Bytes.EMPTY);
+        submitUntil(15_000);
+
+        assertThat(submission.outcome()).isDone();
+    }
+
+    @Test
+    void replacesTheDeadHomeConnectionOfAnIdleGateway() {
+        ports.runUntil(30_000);
+        ports.dropConnectionState();
+
+        ports.runUntil(100_000);
+
+        List<Integer> dialedValidators = ports.listDialedValidators();
+        assertThat(Collections.frequency(dialedValidators, 0)).isEqualTo(2);
+    }
+
+    @Test
+    void resendsLessOfAnOrderedBacklogWithEachMove() {
+        gateway.close();
+        ports.setFault(Fault.LAGGING, 0, 16);
+        Gateway ordered =
+                Gateway.open(ports, GatewaySettings.DEFAULTS.withOrdered(true), GatewayStart.FIRST_USE, receipt -> {});
+        ports.runUntil(30_000);
+
+        for (long sequence = 0; sequence < 1000; sequence++) {
+            ordered.submit(sequence, Bytes.wrap(new byte[900]));
+        }
+        ports.runUntil(45_000);
+
+        assertThat(ports.listSentSequences().size()).isBetween(1001, 3000);
+    }
+
+    /** At 1,500 instructions per second, for which a gateway keeps a link to every validator. */
+    private void submitUntil(long endMillis) {
+        while (ports.getMillis() < endMillis) {
+            for (int count = 0; count < 3; count++) {
+                gateway.submit(nextSequence++, Bytes.EMPTY);
+            }
+            ports.runUntil(ports.getMillis() + 2);
+        }
+    }
+}

@@ -10,6 +10,10 @@ majority. The simulator's checker exempted exactly that case.
 are merely slow, and the bound counts only once it is 3 s old. The first version took the bound's age alone. After a stall it still misdated by 1.3 s,
 because the slow clock also limits the parents' timestamps, so those parents must be new enough too.
 
+That passed in the simulator, and the reproduction still failed, with a finality of 0.4 s. The inference is that the gateway had moved to the validator with
+the wrong clock, which held nothing. A validator whose clock is behind those of f + 1 others now holds envelopes by theirs. A liar that changes its code can still
+misdate what it is sent; the promise excludes that.
+
 **Why no longer wait.** Take four validators, of which 3 has a clock that is behind, and 2's units take D to arrive. Either 3 lies and 2 is honest,
 so the bound on block time demands a wait of about D - 1 s. Or 2 lies and 3 is honest, so finality is due within 3 s. The others cannot tell which.
 Dating blocks by fewer than a majority of the clocks would give up the upper bound for odd n. So the two promises hold together only if "connected"
@@ -26,4 +30,5 @@ The promise check exempted stalls beside any liar, and now only beside those tha
 without the fix, by the new checker.
 
 **Cost.** While fewer than a majority of the clocks is both correct and prompt, envelopes wait up to about 2.1 s longer.
-`silentValidatorAndWrongClockDelayAnInstructionByUnderThreeSeconds` has that case.
+`silentValidatorAndWrongClockDelayAnInstructionByUnderThreeSeconds` has that case. The reproduction passes, with a worst lag of 945 ms. Its
+median finality rose from about 0.3 s to 1.8 s, and its p99 was 5.0 s, at a load average of 100 on 32 cores.

@@ -5,9 +5,11 @@ lacked one unit, which only an unreachable peer held. It signed that round again
 
 **Cause.** All evidence of what it had signed was in the directory that had been rolled back.
 
-**Fix.** After each unit is durable, a background thread writes its epoch and round to `signed-round` in the epoch key directory. A log that is
+**Fix.** When a unit is durable, and before it is sent, the validator writes its epoch and round to `signed-round` in the epoch key directory. A log that is
 behind that file is stale, and the validator recovers. The file can only lag, so it needs no fsync and never accuses an original disk. It also
 protects a backup whose mark was forgotten or went into the wrong directory.
+
+The first version wrote the file on a background thread, after the unit had left. Seed 5004661 of that commit killed the validator in between, and it signed twice.
 
 | Rejected without building | Reason |
 |---|---|
@@ -21,5 +23,5 @@ that it has forgotten. Only the operator's mark can tell. A key directory that i
 **Tests.** `SigningPermissionTest.unmarkedBackupDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds` failed with the check removed. Its variant for
 a machine snapshot is an expected failure. The simulator now leaves rollbacks unmarked in every epoch.
 
-**Cost.** One write of 44 bytes per unit, off the consensus thread. Data directories of more than f validators that are restored without their marks
+**Cost.** One write of 44 bytes per unit, into the page cache, on the consensus thread; a key directory that hangs now stalls its validator. Data directories of more than f validators that are restored without their marks
 now stop the cluster, where they could have forked its order.

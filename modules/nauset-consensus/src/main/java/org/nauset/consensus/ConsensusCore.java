@@ -98,6 +98,7 @@ public final class ConsensusCore implements EpochCore {
 
     private final CoreContext context;
     private final CorePorts ports;
+    private final SigningWitness witness;
     private final ReplicatedState state;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
@@ -132,9 +133,11 @@ public final class ConsensusCore implements EpochCore {
             CoreSettings settings,
             ValidatorKeys keys,
             CorePorts ports,
+            SigningWitness witness,
             Ledger ledger,
             Function<ChangeState, @Nullable ControlRecord> recordSource) {
         this.ports = ports;
+        this.witness = witness;
         context = new CoreContext(cluster, settings, keys, ports, new PeerOutbox(ports.network(), ports.clock()));
         Committee committee = cluster.getCommittee();
         int validatorCount = committee.getValidatorCount();
@@ -166,6 +169,7 @@ public final class ConsensusCore implements EpochCore {
                 resolver,
                 new ParentSelector(context, graph, this::isFaulty),
                 signing,
+                witness,
                 ownEnvelopes,
                 () -> recordSource.apply(state.getChange()),
                 new UnitClock(context, graph, state.getHistory()),
@@ -189,20 +193,6 @@ public final class ConsensusCore implements EpochCore {
         recovery.inheritPermission(previous.recovery);
     }
 
-    /** Call after {@link #start}. */
-    public void checkWitness(SigningWitness witness) {
-        recovery.checkWitness(witness.findSignedRound());
-    }
-
-    /** Only a durable own unit is admitted, so the witness is never ahead of the log. */
-    public void updateWitness(SigningWitness witness) {
-        SigningWitness.SignedRound signed = new SigningWitness.SignedRound(
-                context.cluster().getEpoch().getNumber(), graph.getNewestRound(context.getOwnIndex()));
-        if (signed.round() > 0 && signed.isAfter(witness.findSignedRound())) {
-            witness.recordSignedRound(signed);
-        }
-    }
-
     @Override
     public void start() {
         chain.replayStore();
@@ -215,6 +205,7 @@ public final class ConsensusCore implements EpochCore {
             recovery.observeHeader(header);
             admission.replayUnit(logged);
         });
+        recovery.checkWitness(witness.findSignedRound());
         synchronizer.start();
     }
 
@@ -235,8 +226,12 @@ public final class ConsensusCore implements EpochCore {
         switch (verified.getMessage()) {
             case UnitMessage message -> {
                 recovery.observeHeader(message.unit().signedHeader());
-                fetcher.observeUnit(
-                        peer, message, admission.receiveUnit(peer, verified.getUnit(), message.strongParentDigests()));
+                // A lost disk may have used up this validator's alerts, so it must know the forkers before it admits a
+                // unit.
+                if (signing.isConfirmed(Long.MAX_VALUE) || forks.hasLearnedForkers()) {
+                    boolean isNew = admission.receiveUnit(peer, verified.getUnit(), message.strongParentDigests());
+                    fetcher.observeUnit(peer, message, isNew);
+                }
             }
             case FetchRequest request -> fetchServer.handleRequest(peer, request);
             case FetchReply reply ->
@@ -250,6 +245,7 @@ public final class ConsensusCore implements EpochCore {
                 verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
+                forks.observeKnownForkers(peer, status.knownForkers());
                 statusExchange.handleStatus(peer, status);
             }
             case RecoveryRequest request -> recovery.handleRequest(peer, request);
@@ -516,7 +512,8 @@ public final class ConsensusCore implements EpochCore {
         public void handleCertifiedHeight(long height) {
             graph.advanceFloor(height);
             long floor = graph.getFloor();
-            ports.store().setFloor(floor, peerHeights.getReplicatedHeight());
+            ports.store()
+                    .setFloor(floor, Math.min(peerHeights.getReplicatedHeight(), syncServer.getLowestLeasedHeight()));
             state.getHistory().pruneBelow(floor);
             orderer.pruneBelow(floor);
             beacon.pruneDecided(chain.getDecidedHeight());

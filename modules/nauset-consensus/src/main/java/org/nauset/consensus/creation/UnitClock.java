@@ -1,5 +1,6 @@
 package org.nauset.consensus.creation;
 
+import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +37,8 @@ public final class UnitClock {
     private static final long MAX_UNIT_DELAY_MILLIS = 3000;
     /** The difference between correct clocks. */
     private static final long MAX_SKEW_MILLIS = 50;
+    /** From a unit's creation to its arrival, without faults. */
+    private static final long MAX_TRANSIT_MILLIS = 300;
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -67,9 +70,10 @@ public final class UnitClock {
         long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
         long timestampMillis = clampTimestamp(clockMillis);
         addAncestors(parents, timestampMillis);
-        long ancestorAgeMillis = Math.max(0, clockMillis - OrderingHistory.selectMajorityMillis(ancestorMillis));
-        long ancestorsCreatedMillis =
-                Math.max(nowMillis - ancestorAgeMillis, updateReleaseBound(round, parents, clockMillis - nowMillis));
+        long latestClockMillis = estimateLatestClock(clockMillis);
+        long ancestorAgeMillis = Math.max(0, latestClockMillis - OrderingHistory.selectMajorityMillis(ancestorMillis));
+        long ancestorsCreatedMillis = Math.max(
+                nowMillis - ancestorAgeMillis, updateReleaseBound(round, parents, clockMillis, latestClockMillis));
         unorderedMillis.put(round, nowMillis);
         previousRound = round;
         return new UnitTime(
@@ -92,6 +96,26 @@ public final class UnitClock {
                         + MAX_LEAD_MILLIS);
     }
 
+    /**
+     * Returns the own clock, unless f + 1 validators' clocks are ahead of it. Gateways move to the validator that finalizes
+     * fastest, so one whose clock is behind must hold envelopes too. It returns their time then, plus their units' transit.
+     */
+    private long estimateLatestClock(long clockMillis) {
+        long[] clocksMillis = new long[ancestorMillis.length];
+        Arrays.setAll(clocksMillis, creator -> {
+            AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(creator), creator);
+            return newest == null || creator == context.getOwnIndex()
+                    ? clockMillis
+                    : LongMath.saturatedAdd(
+                            newest.getClockMillis(),
+                            context.getNowMillis() - newest.getArrival().receivedMillis());
+        });
+        Arrays.sort(clocksMillis);
+        long peerMillis = clocksMillis[
+                clocksMillis.length - 1 - context.cluster().getCommittee().getFaultBound()];
+        return peerMillis > clockMillis + MAX_SKEW_MILLIS ? peerMillis + MAX_TRANSIT_MILLIS : clockMillis;
+    }
+
     private void addAncestors(List<UnitReference> parents, long ownTimestampMillis) {
         int ownIndex = context.getOwnIndex();
         if (parents.stream().noneMatch(parent -> parent.creator() == ownIndex && parent.round() == previousRound)) {
@@ -108,11 +132,10 @@ public final class UnitClock {
 
     /**
      * Returns the causal bound. It covers only a quorum, which may hold no majority of correct clocks. So while slower
-     * validators could complete one, it returns a bound that is old enough for their units to have arrived too.
-     *
-     * @param wallOffsetMillis the own wall clock less the monotonic one
+     * validators could complete one, by either of the two clocks, it returns a bound that is old enough for their units to
+     * have arrived too.
      */
-    private long updateReleaseBound(long round, List<UnitReference> parents, long wallOffsetMillis) {
+    private long updateReleaseBound(long round, List<UnitReference> parents, long clockMillis, long latestClockMillis) {
         long boundMillis = updateCausalBound(round);
         if (boundMillis == Long.MIN_VALUE) {
             return boundMillis;
@@ -122,7 +145,10 @@ public final class UnitClock {
         long arrivedMillis = Math.min(context.getNowMillis(), boundMillis + MAX_LEAD_MILLIS) - MAX_UNIT_DELAY_MILLIS;
         long delayedBoundMillis = Objects.requireNonNullElse(causalBoundsMillis.floor(arrivedMillis), Long.MIN_VALUE);
         causalBoundsMillis.headSet(delayedBoundMillis).clear();
-        return mayHaveCorrectMajority(round, parents, boundMillis + wallOffsetMillis - MAX_SKEW_MILLIS)
+        long maxParentAgeMillis = context.getNowMillis() - boundMillis + MAX_SKEW_MILLIS;
+        return mayHaveCorrectMajority(round, parents, clockMillis - maxParentAgeMillis)
+                        || mayHaveCorrectMajority(
+                                round, parents, latestClockMillis - MAX_TRANSIT_MILLIS - maxParentAgeMillis)
                 ? delayedBoundMillis
                 : boundMillis;
     }

@@ -13,6 +13,7 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.control.ControlRecord;
@@ -58,6 +59,7 @@ public final class UnitCreator {
     private final ParentResolver resolver;
     private final ParentSelector parentSelector;
     private final SigningState signing;
+    private final SigningWitness witness;
     private final OwnEnvelopes ownEnvelopes;
     private final Supplier<@Nullable ControlRecord> records;
     private final UnitClock unitClock;
@@ -75,6 +77,7 @@ public final class UnitCreator {
             ParentResolver resolver,
             ParentSelector parentSelector,
             SigningState signing,
+            SigningWitness witness,
             OwnEnvelopes ownEnvelopes,
             Supplier<@Nullable ControlRecord> records,
             UnitClock unitClock,
@@ -85,6 +88,7 @@ public final class UnitCreator {
         this.resolver = resolver;
         this.parentSelector = parentSelector;
         this.signing = signing;
+        this.witness = witness;
         this.ownEnvelopes = ownEnvelopes;
         this.records = records;
         this.load = load;
@@ -207,6 +211,8 @@ public final class UnitCreator {
         isSyncing = true;
         // Sending the unit before the sync would permit a second unit for this round after a power loss.
         store.requestSync(() -> {
+            witness.recordSignedRound(
+                    new SigningWitness.SignedRound(context.cluster().getEpoch().getNumber(), round));
             isSyncing = false;
             broadcastMillis = context.getNowMillis();
             context.outbox().broadcast(new UnitMessage(List.of(), unit));

@@ -399,7 +399,7 @@ public final class EpochRunner {
         directory.clearForkers();
         EpochSession started = new EpochSession(context, prepared, earlierChain);
         session = started;
-        started.start();
+        started.core.start();
         publishPeers();
         if (started.getNumber() > 0) {
             LOGGER.info(

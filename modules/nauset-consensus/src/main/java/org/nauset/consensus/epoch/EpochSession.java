@@ -83,6 +83,7 @@ final class EpochSession implements TaskRunner {
                     settings,
                     decorator.decorateKeys(prepared.keys()),
                     decorator.decoratePorts(corePorts),
+                    ports.witness(),
                     context.ledger(),
                     driver::findRecord);
         }
@@ -95,13 +96,6 @@ final class EpochSession implements TaskRunner {
                 onResult.accept(result);
             }
         });
-    }
-
-    void start() {
-        core.start();
-        if (core instanceof ConsensusCore votingCore) {
-            votingCore.checkWitness(context.ports().witness());
-        }
     }
 
     int getNumber() {
@@ -152,9 +146,6 @@ final class EpochSession implements TaskRunner {
 
     /** Returns when to call it again. */
     long runStep() {
-        if (core instanceof ConsensusCore votingCore) {
-            votingCore.updateWitness(context.ports().witness());
-        }
         long deadlineMillis = Math.min(core.runStep(), otherSources.runStep());
         BlockChain chain = core.getChain();
         ChangeState change = getCertifiedChange();

@@ -40,6 +40,9 @@ public final class ForkHandler {
     private final ForkFetchPolicy fetchPolicy;
     private final AlertSender alertSender;
     private final AlertSigner alertSigner;
+    private final int quorumSize;
+    /** The peers that have reported no forker that was unknown here. */
+    private final BitSet agreeingPeers = new BitSet();
 
     /** @param shareOffenders the signers of an invalid share, to which this class adds */
     public ForkHandler(
@@ -51,6 +54,7 @@ public final class ForkHandler {
         this.graph = graph;
         this.pendingUnits = pendingUnits;
         this.callbacks = callbacks;
+        quorumSize = context.cluster().getCommittee().getQuorumSize();
         registry = new ForkRegistry(context);
         certificates = new AlertCertificates(context, graph, registry, callbacks::requestPendingRetry);
         quota = new VariantQuota(context, registry);
@@ -122,6 +126,20 @@ public final class ForkHandler {
     /** Sends the due alerts and announcements, and returns when to call it again. */
     public long runStep() {
         return Math.min(alertSender.sendAlertsIfDue(), announcer.announceForksIfDue());
+    }
+
+    public void observeKnownForkers(int peer, BitSet knownForkers) {
+        if (knownForkers.stream().allMatch(registry::isMuted)) {
+            agreeingPeers.set(peer);
+        }
+    }
+
+    /**
+     * True once every forker of an earlier certified own alert is known. Its q - 1 other signers exclude the forker, so any
+     * q - 1 peers include an honest one of them.
+     */
+    public boolean hasLearnedForkers() {
+        return agreeingPeers.cardinality() >= quorumSize - 1;
     }
 
     /** True if a proof or an alert for peer, whose status lists knownForkers, may have been lost. */

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of the last signed round outside the data directory, which reveals a restored backup. It is written after the unit
- * is durable and need not be durable itself, so it can lag, but is never ahead of an original data directory.
+ * is durable and before it is sent. It need not be durable itself: it may lag after a power loss, but is never ahead of an
+ * original data directory.
  */
 public interface SigningWitness {
     /** Rounds of different epochs overlap, so the epoch compares first. */
@@ -14,10 +15,10 @@ public interface SigningWitness {
         }
     }
 
-    /** The highest recorded value, also of earlier processes. */
+    /** The latest recorded value, also of earlier processes. */
     @Nullable
     SignedRound findSignedRound();
 
-    /** Does not block. */
+    /** The value survives a kill of the process once this returns. It waits for no fsync. */
     void recordSignedRound(SignedRound signedRound);
 }

@@ -19,11 +19,17 @@ final class SnapshotLeases {
     /** New downloads never join the older one, so its leases end within one timeout per chunk. */
     private static final int MAX_LEASED_SNAPSHOT_COUNT = 2;
 
+    /** The time for a requester to download the blocks that have followed its snapshot. */
+    private static final long BLOCK_RETENTION_MILLIS = 60_000;
+
     private record Lease(Snapshot snapshot, int nextOffset, long expiryMillis) {}
 
     private final Supplier<@Nullable Snapshot> newestSnapshot;
     private final long timeoutMillis;
     private final Map<Integer, Lease> leasesByPeer = new TreeMap<>();
+
+    /** By the height of a leased snapshot, until when the blocks above it are needed. */
+    private final NavigableMap<Long, Long> retentionEndsMillis = new TreeMap<>();
 
     SnapshotLeases(Supplier<@Nullable Snapshot> newestSnapshot, long timeoutMillis) {
         this.newestSnapshot = newestSnapshot;
@@ -32,6 +38,12 @@ final class SnapshotLeases {
 
     void expireLeases(long nowMillis) {
         leasesByPeer.values().removeIf(lease -> nowMillis >= lease.expiryMillis());
+        retentionEndsMillis.values().removeIf(endMillis -> nowMillis >= endMillis);
+    }
+
+    /** The lowest height of a recently leased snapshot, or Long.MAX_VALUE. Such a snapshot is old when it arrives. */
+    long getLowestLeasedHeight() {
+        return retentionEndsMillis.isEmpty() ? Long.MAX_VALUE : retentionEndsMillis.firstKey();
     }
 
     /** Copies no bytes. */
@@ -51,6 +63,7 @@ final class SnapshotLeases {
         int chunkBytes = Math.min(PeerMessage.SYNC_REPLY_BYTES, remainingBytes);
         if (chunkBytes < remainingBytes) {
             leasesByPeer.put(peer, new Lease(snapshot, offset + chunkBytes, nowMillis + timeoutMillis));
+            retentionEndsMillis.put(snapshot.getHeight(), nowMillis + BLOCK_RETENTION_MILLIS);
         }
         return new SnapshotReply(
                 request.requestId(), snapshot.checkpoint(), snapshot.state().slice(offset, chunkBytes));

@@ -85,6 +85,11 @@ public final class SyncServer {
         });
     }
 
+    /** A peer needs the blocks above this height to continue from the snapshot that it has been served. */
+    public long getLowestLeasedHeight() {
+        return snapshotLeases.getLowestLeasedHeight();
+    }
+
     /** Starts the requests that the budget allows, the least indebted peer's first. Returns when to call it again. */
     public long serveRequests() {
         long nowMillis = ports.clock().getMonotonicMillis();

@@ -8,10 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SigningWitness;
 import org.nauset.protocol.encoding.ByteReader;
@@ -36,16 +33,12 @@ public final class FileSigningWitness implements SigningWitness {
 
     private final Path directory;
     private final Digest clusterId;
-    private final Executor writer;
-    private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
-    private volatile @Nullable SignedRound signedRound;
+    private @Nullable SignedRound signedRound;
     private boolean hasFailed;
 
-    /** @param writer runs one task at a time */
-    public FileSigningWitness(Path directory, Digest clusterId, Executor writer) {
+    public FileSigningWitness(Path directory, Digest clusterId) {
         this.directory = directory;
         this.clusterId = clusterId;
-        this.writer = writer;
         signedRound = readFile();
     }
 
@@ -57,9 +50,7 @@ public final class FileSigningWitness implements SigningWitness {
     @Override
     public void recordSignedRound(SignedRound newRound) {
         signedRound = newRound;
-        if (isWriteScheduled.compareAndSet(false, true)) {
-            writer.execute(this::writeFile);
-        }
+        writeFile(newRound);
     }
 
     private @Nullable SignedRound readFile() {
@@ -76,8 +67,7 @@ public final class FileSigningWitness implements SigningWitness {
         }
     }
 
-    private void writeFile() {
-        isWriteScheduled.set(false);
+    private void writeFile(SignedRound value) {
         try {
             if (!Files.isDirectory(directory)) {
                 DurableFiles.createDirectories(
@@ -87,8 +77,7 @@ public final class FileSigningWitness implements SigningWitness {
                     directory.resolve(FILE_NAME),
                     Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-                channel.write(ByteBuffer.wrap(
-                        encodeRound(Objects.requireNonNull(signedRound)).toByteArray()));
+                channel.write(ByteBuffer.wrap(encodeRound(value).toByteArray()));
             }
             hasFailed = false;
         } catch (IOException exception) {

@@ -1,18 +1,26 @@
 package org.nauset.validator.peer;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the count and the lifetime of a port's unauthenticated connections. It sits in the listening channel's pipeline.
- * A new connection evicts the oldest, so idle connections lock nobody out. Thread-safe.
+ * A new connection evicts the oldest of the address that has the most, so neither idle connections nor a flood from
+ * other addresses lock anybody out. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The close future reports every close.
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
@@ -49,7 +57,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(channel);
         channel.closeFuture().addListener(ignored -> handleClose(context.channel(), channel));
         if (timers.size() > maxConnectionCount) {
-            Channel oldest = timers.sequencedKeySet().getFirst();
+            Channel oldest = selectEvictedChannel();
             releaseChannel(oldest);
             evictedChannels.add(oldest);
             SocketTransport.closeSocket(oldest);
@@ -71,6 +79,18 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
     synchronized int getConnectionCount() {
         return timers.size();
+    }
+
+    private Channel selectEvictedChannel() {
+        Multiset<@Nullable InetAddress> addresses = HashMultiset.create();
+        timers.keySet().forEach(channel -> addresses.add(findRemoteAddress(channel)));
+        // Of equal elements, max returns the first.
+        return Collections.max(
+                timers.keySet(), Comparator.comparingInt(channel -> addresses.count(findRemoteAddress(channel))));
+    }
+
+    private static @Nullable InetAddress findRemoteAddress(Channel channel) {
+        return channel.remoteAddress() instanceof InetSocketAddress address ? address.getAddress() : null;
     }
 
     private synchronized void handleClose(Channel listener, Channel channel) {

@@ -121,10 +121,7 @@ final class ValidatorAssembly {
                 transport,
                 store,
                 secretStore,
-                new FileSigningWitness(
-                        config.credentials().epochKeyDirectory(),
-                        signingContext.clusterId(),
-                        createStoreExecutor("witness", 1)),
+                new FileSigningWitness(config.credentials().epochKeyDirectory(), signingContext.clusterId()),
                 submissions,
                 block -> Objects.requireNonNull(apiServer).handleCertifiedBlock(block),
                 (cluster, committeeIndex) -> {

@@ -57,6 +57,6 @@ class FileSigningWitnessTest {
     }
 
     private FileSigningWitness openWitness(Digest clusterId) {
-        return new FileSigningWitness(getDirectory(), clusterId, Runnable::run);
+        return new FileSigningWitness(getDirectory(), clusterId);
     }
 }

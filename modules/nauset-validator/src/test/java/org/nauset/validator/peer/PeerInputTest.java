@@ -7,6 +7,7 @@ import static org.nauset.validator.runtime.TestSupport.findFreeAddress;
 import static org.nauset.validator.runtime.TestSupport.waitUntil;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryRequest;
@@ -207,6 +210,26 @@ class PeerInputTest {
             assertThat(server.transport.isConnected(1)).isTrue();
             assertThat(server.transport.getUnauthenticatedConnectionCount()).isLessThanOrEqualTo(40);
             assertThat(readUntilClosed(sockets.getFirst())).isZero();
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "needs a second loopback address")
+    void floodFromOneAddressEvictsNoHandshakeFromAnother() throws Exception {
+        SSLSocket honest = cluster.openSocket(1, address);
+        honest.startHandshake();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < 100; count++) {
+                sockets.add(new Socket(address.host(), address.port(), InetAddress.ofLiteral("127.0.0.2"), 0));
+            }
+            assertThat(readUntilClosed(sockets.get(50))).isZero();
+
+            cluster.exchangeHello(honest, Lane.LIVE);
         } finally {
             for (Socket socket : sockets) {
                 socket.close();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.ConsensusCore;
@@ -19,6 +21,7 @@ import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.Clock;
@@ -26,6 +29,8 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.ValidatorStore;
+import org.nauset.consensus.recovery.SigningState;
+import org.nauset.lab.simulation.cluster.SimulatedWitness;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -216,8 +221,15 @@ class AlertDurabilityTest {
 
         cluster.stopValidator(0);
         cluster.wipeDisk(0);
+        // Its peers' statuses omit the forker, as if it had been proven at too few of them.
         cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof ForkProofMessage);
         cluster.startValidator(0);
+        cluster.runFor(200);
+        IntStream.rangeClosed(1, 5)
+                .forEach(peer -> cluster.simulation
+                        .getNetwork()
+                        .createPort(peer)
+                        .send(0, new PeerStatus(0, 0, 1, 0, new BitSet())));
         cluster.resumeRounds();
         cluster.waitForIdenticalBlocks(5);
         long round = cluster.pauseRounds();
@@ -285,6 +297,7 @@ class AlertDurabilityTest {
     /** Starts a second core of validator 0 that only the test calls. callObserver receives its safety record keys and syncs. */
     private static ConsensusCore startCore(
             ScriptedCluster cluster, Clock clock, TestStore fixture, Consumer<String> callObserver) {
+        SigningState.initializeStore(fixture.getStore());
         ValidatorStore store = Reflection.newProxy(ValidatorStore.class, (_, method, arguments) -> {
             switch (method.getName()) {
                 case "putSafetyRecord" ->
@@ -307,6 +320,7 @@ class AlertDurabilityTest {
                 CoreSettings.createDefaults(0, 0),
                 cluster.keys.validatorKeys().getFirst(),
                 ports,
+                new SimulatedWitness(),
                 new Ledger(cluster.keys.clusterContext()),
                 _ -> null);
         core.start();

@@ -233,7 +233,7 @@ class BlockTimeTest {
         cluster.limitRounds(stallMillis > 0 ? 0 : Long.MAX_VALUE);
         for (int index = 0; index < 20; index++) {
             cluster.runFor(Math.max(100, stallMillis / 20));
-            submitInstruction();
+            submitToValidator(index % 2 == 0 ? 0 : 3);
         }
         cluster.resumeRounds();
         cluster.runFor(4000);

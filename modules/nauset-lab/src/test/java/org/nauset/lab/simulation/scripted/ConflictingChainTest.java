@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.block.ChainConflicts;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
@@ -85,6 +86,23 @@ class ConflictingChainTest {
         assertThatThrownBy(() -> ChainConflicts.checkStoredPredecessor(archive, missingHeader))
                 .hasMessageContaining("chain conflicts");
         cluster.waitUntil("the stop after a restart", () -> cluster.getEventCount("liar_exceptions") == 2);
+    }
+
+    /** Nothing links the own blocks to the snapshot (journal/bug-k11-two-chains.md). */
+    @Test
+    @ExpectedToFail("a snapshot commits to no earlier header")
+    void stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains() {
+        cluster = new ScriptedCluster(script -> {
+            script.snapshotInterval = 10;
+            script.lies = List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.CENSOR, List.of(0), 2));
+        });
+        certifyPayment(cluster, "pay A");
+        submitPayment(otherCluster, "pay B");
+
+        serveOtherChain(() -> false, /* servesSnapshot= */ true);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getEventCount("liar_exceptions")).isOne();
     }
 
     private static void submitPayment(ScriptedCluster target, String payload) {

@@ -6,11 +6,34 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.SnapshotReply;
+import org.nauset.consensus.message.UnitMessage;
 
 /** Validator 0 needs a snapshot of three chunks, each of which takes longer than the snapshot interval. */
 class LargeSnapshotTest {
     private static final int SNAPSHOT_INTERVAL = 30;
     private static final long CHUNK_DELAY_MILLIS = 2000;
+
+    /** The sources keep only the blocks since their newest snapshot, unless a lease holds older ones. */
+    @Test
+    void sourceRetainsTheBlocksAfterTheSnapshotThatItServes() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.gatewayCount = 80_000;
+            script.gcDepth = 10;
+            script.snapshotInterval = SNAPSHOT_INTERVAL;
+            script.storeCustomizer = settings -> settings.withSegmentBytes(4096).withRetention(4096, null);
+        });
+        cluster.stopValidator(0);
+        cluster.waitForHeight(100);
+        cluster.delayDeliveries(delivery -> delivery.message() instanceof SnapshotReply ? CHUNK_DELAY_MILLIS : 0);
+
+        // Under load, the pending units do not reach back to a snapshot of that age.
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof UnitMessage);
+
+        cluster.startValidator(0);
+
+        cluster.waitUntil(
+                "the end of the lag", () -> cluster.getStatus(0).certifiedHeight() > cluster.getReportedHeight() - 20);
+    }
 
     @Test
     void validatorInstallsASupersededSnapshotAndSignsAgain() {

@@ -130,6 +130,49 @@ class VariantQuotaTest {
         assertThat(countAdmittedVariants(12)).isZero();
     }
 
+    /** Peers would sign no fourth alert, and a unit that none lists could block every unit of validator 0. */
+    @Test
+    void lostDisksCauseNoAlertAlthoughTheForkerIsFasterThanItsProof() {
+        proveFork();
+        cluster.runFor(1000);
+        demandAlert(10);
+        demandAlert(11);
+        UnitMessage variant = signVariants(1).getFirst();
+
+        for (int lossCount = 0; lossCount < 2; lossCount++) {
+            cluster.dropDeliveries(
+                    delivery -> delivery.recipient() == 0 && delivery.message() instanceof ForkProofMessage);
+            cluster.replaceDisk(0);
+            cluster.runFor(2000);
+            forker.network.send(0, variant);
+            cluster.runFor(100);
+            cluster.dropDeliveries(_ -> false);
+            cluster.runFor(2000);
+            assertThat(cluster.getStatus(0).mutedValidators()).containsExactly(FORKER);
+        }
+
+        assertThat(alerts).hasSize(2);
+    }
+
+    /** The quota's alerts must survive a power loss too, or each restart would use up another. */
+    @Test
+    void demandedAlertIsRepeatedUnchangedAfterAPowerLoss() {
+        proveFork();
+        cluster.runFor(1000);
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof AlertShare);
+        demandAlert(10);
+        Set<Alert> originals = Set.copyOf(alerts);
+        assertThat(originals).hasSize(1);
+
+        cluster.stopValidator(0);
+        cluster.getValidator(0).getDisk().losePower();
+        alerts.clear();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+
+        assertThat(alerts).isEqualTo(originals);
+    }
+
     @Test
     void variantsBeyondTheQuotaOfAnHonestRelayAreCertifiedOnDemand() {
         proveFork();

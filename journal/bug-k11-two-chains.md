@@ -1,0 +1,20 @@
+# K11: after more than f restored backups, a validator can serve two chains
+
+**Found by** a tester (a model) of restores; see [conflicting chains](conflicting-chains.md). It needs more than f faults.
+
+**Cause.** Restored validators forget what they have signed, and certify another chain. An intact validator installs their snapshot. Only the block after its own
+last one can show the conflict, and they may have removed it.
+
+**What was done.** The ordinary way to get there is closed. A data directory that is restored without its mark is now [recognized](bug-unmarked-rollback-fork.md),
+so more than f of them stop the cluster and certify nothing. A second chain now needs more than f machines that are rolled back with their key directories, all unmarked.
+
+**What stays open.** In that case the validator still serves both chains until the linking block arrives, and for ever if no peer has it. With today's format it cannot
+know: a snapshot commits to no earlier header, so the same bytes are valid in a run in which the peers' chain continues its own. It must install them there, or it could
+never rejoin after retention.
+
+| Not built | Reason |
+|---|---|
+| An accumulator of all headers in each snapshot | The proof for an old height needs hashes that a peer must keep for every block, for ever, also those that it has skipped |
+| Stop serving the old blocks until they are linked | Every validator that rejoins after retention would withhold confirmed history, perhaps its last copy |
+
+**Test.** `ConflictingChainTest.stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains` is an expected failure.

@@ -13,3 +13,8 @@ export by name fails at an entry of a member whose name it does not know.
 the reproduction passes.
 
 **Cost.** An offline export by name needs `--epochs` once an added member has entries in the range.
+
+**Second attempt.** An independent tester (a model) of this fix found that a renamed member still gave a wrong export, and that members with
+numeric names could no longer be selected. An offline export by name now always needs `--epochs`, an export from a cluster first proves that
+its epoch is current, and `index:N` selects any member. `OfflineExportTest` and `MemberProfileTest` failed without that. Two existing calls
+in `OfflineExportTest` now pass `--epochs`.

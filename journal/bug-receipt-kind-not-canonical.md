@@ -12,3 +12,7 @@ its receipts must verify for ever.
 **Test.** `ReceiptJsonTest.rejectsOtherSpellingsOfTheKind`. It failed without the fix, and the reproduction passes.
 
 **Cost.** Enums in other JSON files must be in lower case too, as all commands write them.
+
+**Still open.** An independent tester (a model) of this fix showed that the exception allows the same deception, with `cancellatıon`. That
+line is byte for byte what release 0.1.0 wrote, so no verifier can both refuse it and keep that release's receipts valid.
+`ReceiptJsonTest.rejectsAKindWithDotlessLetters` is expected to fail.

@@ -21,3 +21,7 @@ decided height as the bound: unlike the signed round, it goes back in a crash.
 
 **Cost.** About two rounds per call, so a second on an idle cluster (calculated). While ordering is paused the call fails after 30 s;
 `export --to` still works then.
+
+**Second attempt.** An independent tester (a model) of this fix found that 48 threads on one key exceeded the limit of 32 connections,
+because each ran its own query. Threads now share any query that started after their call, and a `HistoryClient` runs at most eight lookups
+at once. `ClusterProcessTest.checkConcurrentAbsences` failed without that.

@@ -14,3 +14,7 @@ line end, or is not UTF-8 before the NUL.
 and both reproductions pass.
 
 **Cost.** A running `submit` keeps the limit of its start.
+
+**Second attempt.** An independent tester (a model) of this fix made a fragment of a one-line UTF-16 file without a byte-order mark final,
+which the old check had refused. The whole input is now also refused if it has more than one early NUL. `LineReaderTest` failed without
+that.

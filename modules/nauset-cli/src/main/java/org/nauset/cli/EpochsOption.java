@@ -23,6 +23,10 @@ public final class EpochsOption {
     @Nullable
     Path path;
 
+    public boolean isGiven() {
+        return path != null;
+    }
+
     /** Only epoch 0, if the option is not given. */
     public EpochChain readEpochs(Genesis genesis) {
         if (path == null) {

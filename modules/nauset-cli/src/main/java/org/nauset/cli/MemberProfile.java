@@ -12,6 +12,9 @@ import org.nauset.protocol.genesis.Member;
 
 /** The name and addresses under which a member announces itself. */
 public record MemberProfile(int memberIndex, String name, NetworkAddress peerAddress, NetworkAddress clientAddress) {
+    /** A name may consist of digits, but has no colon. */
+    private static final String INDEX_PREFIX = "index:";
+
     /** @throws IllegalArgumentException like {@link #checkNameAndAddresses} */
     public MemberProfile {
         MalformedException.checkRange("member_index", memberIndex, 0, Member.MAX_MEMBER_COUNT - 1);
@@ -54,10 +57,13 @@ public record MemberProfile(int memberIndex, String name, NetworkAddress peerAdd
         return findMemberIndex(members, nameOrIndex, "");
     }
 
+    public static boolean isIndex(String nameOrIndex, int memberIndex) {
+        return nameOrIndex.equals(Integer.toString(memberIndex)) || nameOrIndex.equals(INDEX_PREFIX + memberIndex);
+    }
+
     static int findMemberIndex(List<Member> members, String nameOrIndex, String errorSuffix) {
         List<Integer> indexes = members.stream()
-                .filter(member ->
-                        member.name().equals(nameOrIndex) || nameOrIndex.equals(Integer.toString(member.memberIndex())))
+                .filter(member -> member.name().equals(nameOrIndex) || isIndex(nameOrIndex, member.memberIndex()))
                 .map(Member::memberIndex)
                 .distinct()
                 .sorted()
@@ -69,7 +75,7 @@ public record MemberProfile(int memberIndex, String name, NetworkAddress peerAdd
         }
         if (indexes.size() > 1) {
             throw new CommandException("member=" + nameOrIndex + " matches the member indexes " + indexes
-                    + "; expected an index or a name that only one member has had");
+                    + "; select one as " + INDEX_PREFIX + "N");
         }
         return indexes.getFirst();
     }

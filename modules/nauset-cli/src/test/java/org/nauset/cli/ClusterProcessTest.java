@@ -12,8 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +35,11 @@ import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.cli.cluster.ValidatorProcesses;
 import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
+import org.nauset.client.reader.HistoryClient;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
@@ -85,6 +95,7 @@ class ClusterProcessTest {
         assertThat(getField(entries, "member")).containsOnly("1");
         assertThat(getField(entries, "gateway")).hasSameElementsAs(getField(receipts, "gateway"));
 
+        checkConcurrentAbsences();
         CommandResult status =
                 runCommand("status", "--config", layout.getGatewayConfigFile(0)).assertSuccess();
         assertThat(getField(status, "phase")).containsExactly("active", "active", "active", "active");
@@ -205,6 +216,19 @@ class ClusterProcessTest {
                 "cannot write to standard output",
                 "lines 1 to " + finalCount + ", from sequence=1, are final",
                 "nothing after line " + finalCount + " was submitted");
+    }
+
+    /** A validator accepts 32 connections per key. */
+    private void checkConcurrentAbsences() throws Exception {
+        ClientConfig config = ClientConfig.read(layout.getReaderConfigFile());
+        try (ClientContext context = ClientContext.open(config);
+                HistoryClient history = new HistoryClient(context, config.readCredentials(CallerRole.READER));
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            Callable<Receipt> lookup = () -> history.fetchReceipt(1_000_000);
+            for (Future<Receipt> result : executor.invokeAll(Collections.nCopies(96, lookup))) {
+                assertThat(result.exceptionNow()).hasMessageStartingWith("NOT_FOUND");
+            }
+        }
     }
 
     private void checkTruncatedLineFromAPipe() throws Exception {

@@ -25,6 +25,7 @@ class MemberProfileTest {
     void refusesANameThatIsAnotherMembersIndex() {
         assertThatThrownBy(() -> MemberProfile.findMemberIndex(MEMBERS, "1")).hasMessageContaining("[1, 2]");
         assertThat(MemberProfile.findMemberIndex(MEMBERS, "other")).isOne();
+        assertThat(MemberProfile.findMemberIndex(MEMBERS, "index:1")).isOne();
     }
 
     private static Member createMember(int memberIndex, String name) {

@@ -2,6 +2,7 @@ package org.nauset.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ class OfflineExportTest {
         assertThat(exportPositions("--from-time=1970-01-01T01:00:00.005+01:00", "--to-time=1970-01-01T00:00:00.008Z"))
                 .containsExactly(4, 5, 6);
         assertThat(exportPositions("--member=1")).isEmpty();
-        assertThat(exportPositions("--member=member-0")).hasSize(12);
+        assertThat(exportPositions("--member=member-0", createEpochsOption())).hasSize(12);
         runExport("--member=9").assertFailure("member=9; expected one of member-0, ", "--epochs");
         runExport("--to=13").assertFailure("to=13");
         runExport("--to-time=1970-01-01T00:00:00.0121Z").assertFailure("the stored blocks end before");
@@ -64,9 +65,16 @@ class OfflineExportTest {
     void refusesAMemberNameThatAnUnknownLaterMemberMayHave() throws Exception {
         TestLog.writeBlocks(directory.resolve("data"), TestLog.extendChain(CHAIN, 14, Bytes.EMPTY, 4));
 
-        runExport("--member=member-0").assertFailure("memberIndex=4", "--epochs");
-        assertThat(exportPositions("--member=member-0", "--to=12")).hasSize(12);
+        runExport("--member=member-0", "--to=12").assertFailure("a change can rename members", "--epochs");
+        runExport("--member=member-0", createEpochsOption()).assertFailure("memberIndex=4", "--epochs");
+        assertThat(exportPositions("--member=member-0", "--to=12", createEpochsOption()))
+                .hasSize(12);
         assertThat(exportPositions("--member=0")).hasSize(12);
+    }
+
+    /** The key directory of a validator that has seen no change. */
+    private String createEpochsOption() throws Exception {
+        return "--epochs=" + Files.createDirectories(directory.resolve("epochs"));
     }
 
     private List<Integer> exportPositions(String... options) throws Exception {

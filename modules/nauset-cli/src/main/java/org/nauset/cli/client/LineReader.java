@@ -58,8 +58,8 @@ final class LineReader {
 
     /**
      * Text in another encoding would become wrong payloads, and a final instruction cannot be withdrawn. A UTF-16 line
-     * may have no NUL before its first LF byte, so this checks all the input that has arrived. A NUL in what can only be
-     * UTF-8 is left to its own line.
+     * may have no NUL before its first LF byte, so this checks all the input that has arrived. A single NUL in otherwise
+     * plain UTF-8 is left to its own line.
      */
     private void checkEncoding() throws IOException {
         byte[] prefix = new byte[PREFIX_BYTES];
@@ -74,7 +74,9 @@ final class LineReader {
         boolean hasWideLineEnd = IntStream.range(0, length / 2)
                 .map(index -> Shorts.fromBytes(prefix[2 * index], prefix[2 * index + 1]))
                 .anyMatch(codeUnit -> codeUnit == 0x0a00 || codeUnit == 0x000a);
-        if (hasWideLineEnd || (nulIndex >= 0 && nulIndex < length && !Utf8.isWellFormed(prefix, 0, nulIndex))) {
+        long nulCount =
+                IntStream.range(0, length).filter(index -> prefix[index] == 0).count();
+        if (hasWideLineEnd || nulCount > 1 || (nulCount == 1 && !Utf8.isWellFormed(prefix, 0, nulIndex))) {
             throw new CommandException("the input " + NUL_MESSAGE);
         }
     }

@@ -41,7 +41,7 @@ class LineReaderTest {
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE"})
     void refusesAWideEncodingWithoutAMarkBeforeTheFirstLine(Charset charset) {
-        for (String text : List.of("a\r\nb\r\n", "支上\n")) {
+        for (String text : List.of("a\r\nb\r\n", "支上\n", "海上 100 CNY")) {
             assertThatThrownBy(() -> new LineReader(new ByteArrayInputStream(text.getBytes(charset)), 100).readLine())
                     .hasMessageContaining("UTF-16");
         }

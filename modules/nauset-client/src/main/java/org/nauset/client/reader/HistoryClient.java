@@ -4,10 +4,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
@@ -42,9 +45,19 @@ public final class HistoryClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Each has a connection of its own, and a validator accepts 32 per key, closing ones included. */
+    private static final int MAX_CONCURRENT_QUERY_COUNT = 8;
+
     private final ClientContext context;
     private final Credentials credentials;
     private final HedgedCaller caller;
+    private final Semaphore querySlots = new Semaphore(MAX_CONCURRENT_QUERY_COUNT, true);
+
+    /** Guards lastEnd, and the writes of endQueryCount. */
+    private final Object endQueryLock = new Object();
+
+    private volatile long endQueryCount;
+    private @Nullable CompletableFuture<EndPositionQuery.OrderEnd> lastEnd;
 
     public HistoryClient(ClientContext context, Credentials credentials) {
         this.context = context;
@@ -190,10 +203,23 @@ public final class HistoryClient implements AutoCloseable {
 
     private EndPositionQuery.OrderEnd findEnd() {
         CallbackGuard.checkMayBlock("A HistoryClient query");
-        return EndPositionQuery.findEnd(context, credentials, QUERY_TIMEOUT);
+        long callIndex = endQueryCount;
+        synchronized (endQueryLock) {
+            // A query that has started since this call answers it too, so concurrent threads share the connections.
+            if (endQueryCount == callIndex) {
+                endQueryCount = callIndex + 1;
+                try {
+                    lastEnd = CompletableFuture.completedFuture(
+                            EndPositionQuery.findEnd(context, credentials, QUERY_TIMEOUT));
+                } catch (RuntimeException error) {
+                    lastEnd = CompletableFuture.failedFuture(error);
+                }
+            }
+            return ClientException.joinCall(Objects.requireNonNull(lastEnd));
+        }
     }
 
-    /** Any validator can prove a value, but only f + 1 that are up to date show its absence. */
+    /** Any validator can prove a value, but only those that are up to date show its absence. */
     private <T> T findValue(Function<ValidatorConnection, CompletableFuture<T>> query) {
         try {
             return callAnyValidator(query);
@@ -211,6 +237,11 @@ public final class HistoryClient implements AutoCloseable {
 
     private <T> T callAnyValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {
         CallbackGuard.checkMayBlock("A HistoryClient query");
-        return caller.callAnyValidator(query, QUERY_TIMEOUT, "no validator answered the query");
+        querySlots.acquireUninterruptibly();
+        try {
+            return caller.callAnyValidator(query, QUERY_TIMEOUT, "no validator answered the query");
+        } finally {
+            querySlots.release();
+        }
     }
 }

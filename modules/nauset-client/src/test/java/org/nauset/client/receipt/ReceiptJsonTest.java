@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.MalformedException;
@@ -83,6 +84,19 @@ class ReceiptJsonTest {
                                 kind)
                         .hasMessageContaining("kind");
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("release 0.1.0 wrote this spelling in a Turkish locale, and its receipts must verify for ever")
+    void rejectsAKindWithDotlessLetters() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            String line = ReceiptJson.formatReceipt(
+                    FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(0)).receipt());
+            assertThatThrownBy(() -> ReceiptJson.verifyLine(
+                            line.replace("cancellation", "cancellatıon"),
+                            cluster.getContext().getVerifier()))
+                    .hasMessageContaining("kind");
         }
     }
 }

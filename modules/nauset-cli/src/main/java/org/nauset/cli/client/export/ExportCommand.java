@@ -1,6 +1,7 @@
 package org.nauset.cli.client.export;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +20,8 @@ import org.nauset.cli.client.EntryLine;
 import org.nauset.cli.client.TimeConverter;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
-import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.HistoryClient;
 import org.nauset.protocol.api.CallerRole;
@@ -48,6 +49,7 @@ public final class ExportCommand implements Runnable {
     private static final int PARALLELISM = Math.min(32, Runtime.getRuntime().availableProcessors());
 
     private static final int LINE_OVERHEAD_BYTES = 256;
+    private static final Duration EPOCH_TIMEOUT = Duration.ofSeconds(30);
 
     /** The lines of the positions from firstPosition to endPosition, exclusive. */
     private record Chunk(long firstPosition, long endPosition, int lineCount, Bytes text) {}
@@ -119,9 +121,9 @@ public final class ExportCommand implements Runnable {
                 Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.READER);
                 credentials.checkRole(CallerRole.READER);
                 if (member != null) {
-                    try (ClusterClient client = new ClusterClient(context, credentials)) {
-                        selectMember(member, client.fetchEpochs(), MemberProfile::findMemberIndex);
-                    }
+                    // One validator may conceal the change that has given the name to another member.
+                    EndPositionQuery.findEnd(context, credentials, EPOCH_TIMEOUT);
+                    selectMember(member, context.getEpochChain(), MemberProfile::findMemberIndex);
                 }
                 try (HistoryClient history = new HistoryClient(context, credentials)) {
                     exportEntries(new ClusterSource(context, credentials, history));
@@ -131,6 +133,10 @@ public final class ExportCommand implements Runnable {
             Genesis genesis = GenesisFile.read(genesisFile);
             if (member != null) {
                 selectMember(member, epochsOption.readEpochs(genesis), EpochsOption::findMemberIndex);
+                if (firstUnnamedIndex != Integer.MAX_VALUE && !epochsOption.isGiven()) {
+                    throw new CommandException(
+                            "a change can rename members, so member=" + member + " needs --epochs; or give its index");
+                }
             }
             exportEntries(new StoredSource(genesis, directories));
         } else {
@@ -141,7 +147,7 @@ public final class ExportCommand implements Runnable {
     private void selectMember(String nameOrIndex, EpochChain epochs, ToIntBiFunction<List<Member>, String> finder) {
         int index = finder.applyAsInt(listAllMembers(epochs), nameOrIndex);
         memberIndex = index;
-        if (!nameOrIndex.equals(Integer.toString(index))) {
+        if (!MemberProfile.isIndex(nameOrIndex, index)) {
             firstUnnamedIndex = epochs.getNewest().committee().nextMemberIndex();
         }
     }

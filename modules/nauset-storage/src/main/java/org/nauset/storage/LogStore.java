@@ -356,18 +356,16 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
 
     private List<LoggedUnit> readSegmentUnits(long segment, long lowestRound) throws IOException {
         List<LoggedUnit> units = new ArrayList<>();
-        try (LogCursor cursor = log.openCursor()) {
-            long location = Math.max(state.replayLocation(), SegmentFormat.getFirstLocation(segment));
-            while (location < log.getEndLocation()) {
-                StoredRecord record = cursor.scanRecord(location);
-                if (record.getType() == RecordType.SEAL) {
-                    break;
-                }
-                if (record.getType() == RecordType.UNIT && UnitRecords.readRound(record) >= lowestRound) {
-                    units.add(UnitRecords.readUnit(record.copyRecord()));
-                }
-                location = record.getEndLocation();
+        Consumer<StoredRecord> collector = record -> {
+            if (record.getType() == RecordType.UNIT && UnitRecords.readRound(record) >= lowestRound) {
+                units.add(UnitRecords.readUnit(record.copyRecord()));
             }
+        };
+        long location = Math.max(state.replayLocation(), SegmentFormat.getFirstLocation(segment));
+        if (location < state.checkedLocation()) {
+            SegmentFormat.readIntactRecords(files, location, collector);
+        } else {
+            log.readSegmentRecords(location, collector);
         }
         units.removeIf(unit -> unit.epoch() != rules.epoch());
         return units;

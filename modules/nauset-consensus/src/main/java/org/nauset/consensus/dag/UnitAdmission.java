@@ -1,6 +1,7 @@
 package org.nauset.consensus.dag;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.nauset.consensus.message.VerifiedUnit;
@@ -51,6 +52,10 @@ public final class UnitAdmission {
     private final CorePorts ports;
     private final Listener listener;
     private final Deque<PendingUnit> retryQueue = new ArrayDeque<>();
+
+    /** In log order. Bounded by the replay window. */
+    private final List<ValidatorStore.LoggedUnit> blockedLoggedUnits = new ArrayList<>();
+
     private long retriedQuorumRound;
 
     public UnitAdmission(
@@ -127,17 +132,19 @@ public final class UnitAdmission {
         }
     }
 
-    /** Admits a logged unit again, muted creators included. Only a damaged log can lack its parents. */
+    /**
+     * Admits a logged unit again, muted creators included. Only a damaged log can lack its parents. The unit then waits until
+     * they are fetched, because no peer may have it.
+     */
     public void replayUnit(ValidatorStore.LoggedUnit logged) {
-        PendingUnit pending = new PendingUnit(VerifiedUnit.parseTrustedUnit(logged.unit(), committee), 0, 0);
-        if (graph.findUnit(pending.getReference()) == null
-                && resolver.findBlockingSlot(pending, logged.parentHints()) == null) {
-            addLocalUnit(pending.unit, pending.strongParentDigests, logged.location());
+        if (!tryReplayUnit(logged)) {
+            blockedLoggedUnits.add(logged);
         }
     }
 
     /** Drops the pending units that are no longer needed and retries the others, after blocks or muting. */
     public void retryPendingUnits() {
+        retryLoggedUnits();
         long nowMillis = ports.clock().getMonotonicMillis();
         long expiryMillis = nowMillis - PENDING_TIMEOUT_MILLIS;
         boolean hasAdvanced = graph.getQuorumRound() > retriedQuorumRound;
@@ -158,6 +165,36 @@ public final class UnitAdmission {
             }
         }
         processRetries();
+    }
+
+    /** Returns false if a parent is missing. */
+    private boolean tryReplayUnit(ValidatorStore.LoggedUnit logged) {
+        PendingUnit pending = new PendingUnit(VerifiedUnit.parseTrustedUnit(logged.unit(), committee), 0, 0);
+        if (graph.findUnit(pending.getReference()) != null) {
+            return true;
+        }
+        if (resolver.findBlockingSlot(pending, logged.parentHints()) != null) {
+            return false;
+        }
+        addLocalUnit(pending.unit, pending.strongParentDigests, logged.location());
+        return true;
+    }
+
+    /** Unlike at the start, their creator may have forked or been muted meanwhile. */
+    private void retryLoggedUnits() {
+        List<ValidatorStore.LoggedUnit> units = List.copyOf(blockedLoggedUnits);
+        blockedLoggedUnits.clear();
+        for (ValidatorStore.LoggedUnit logged : units) {
+            UnitReference reference = logged.unit().getReference();
+            if (graph.isSatisfied(reference)) {
+                continue;
+            }
+            detectFork(logged.unit().signedHeader());
+            if (listener.getPermission(reference) == Permission.GRANTED
+                    && (reference.round() > graph.getCeiling() || !tryReplayUnit(logged))) {
+                blockedLoggedUnits.add(logged);
+            }
+        }
     }
 
     /** Reports a fork if another unit is known in the header's slot. */

@@ -15,12 +15,14 @@ import org.nauset.storage.file.Locations;
  *
  * @param retained where the retained log begins
  * @param replayLocation earlier units are not replayed: they are below the floor, or precede damage
+ * @param checkedLocation a start has handled the damage before this location, so replay skips it; otherwise 0
  * @param requiredHeight a snapshot and the blocks after it must reach this height, or data has been lost
  * @param droppedSegments numbers that format 1 left without a file
  */
 public record LogState(
         RetainedRange retained,
         long replayLocation,
+        long checkedLocation,
         long requiredHeight,
         LongRanges droppedSegments,
         NavigableMap<String, Bytes> safetyRecords,
@@ -28,7 +30,8 @@ public record LogState(
 
     public static LogState createEmpty(long firstSegment) {
         RetainedRange retained = new RetainedRange(firstSegment, 1, 0);
-        return new LogState(retained, 0, 0, LongRanges.EMPTY, new TreeMap<>(), HistoryProgress.createInitial(retained));
+        return new LogState(
+                retained, 0, 0, 0, LongRanges.EMPTY, new TreeMap<>(), HistoryProgress.createInitial(retained));
     }
 
     public static LogState read(ByteReader reader) {
@@ -37,6 +40,7 @@ public record LogState(
         LogState state = new LogState(
                 retained,
                 SegmentFormat.getFirstLocation(replaySegment),
+                0,
                 reader.readLong(),
                 LongRanges.ofValues(reader
                         .readList(
@@ -49,10 +53,12 @@ public record LogState(
             state.readSafetyRecord(reader);
         }
         // Format 1 ends here.
-        return reader.getRemainingBytes() == 0
-                ? state
-                : state.withReplayLocation(Locations.createLocation(replaySegment, reader.readLong()))
-                        .withHistory(retained, HistoryProgress.read(reader));
+        if (reader.getRemainingBytes() == 0) {
+            return state;
+        }
+        state = state.withReplayLocation(Locations.createLocation(replaySegment, reader.readLong()))
+                .withHistory(retained, HistoryProgress.read(reader));
+        return reader.getRemainingBytes() == 0 ? state : state.withCheckedLocation(reader.readLong());
     }
 
     public void write(ByteWriter writer) {
@@ -70,6 +76,9 @@ public record LogState(
                 .writeInt(safetyRecords.size());
         safetyRecords.forEach((key, value) -> writeSafetyRecord(key, value, writer));
         progress.write(writer.writeLong(Locations.getOffset(replayLocation)));
+        if (checkedLocation > replayLocation) {
+            writer.writeLong(checkedLocation);
+        }
     }
 
     public static void writeSafetyRecord(String key, Bytes value, ByteWriter writer) {
@@ -87,14 +96,22 @@ public record LogState(
     }
 
     public LogState withHistory(RetainedRange range, HistoryProgress newProgress) {
-        return new LogState(range, replayLocation, requiredHeight, droppedSegments, safetyRecords, newProgress);
+        return new LogState(
+                range, replayLocation, checkedLocation, requiredHeight, droppedSegments, safetyRecords, newProgress);
     }
 
     public LogState withReplayLocation(long location) {
-        return new LogState(retained, location, requiredHeight, droppedSegments, safetyRecords, progress);
+        return new LogState(
+                retained, location, checkedLocation, requiredHeight, droppedSegments, safetyRecords, progress);
     }
 
     public LogState withRequiredHeight(long height) {
-        return new LogState(retained, replayLocation, height, droppedSegments, safetyRecords, progress);
+        return new LogState(
+                retained, replayLocation, checkedLocation, height, droppedSegments, safetyRecords, progress);
+    }
+
+    public LogState withCheckedLocation(long location) {
+        return new LogState(
+                retained, replayLocation, location, requiredHeight, droppedSegments, safetyRecords, progress);
     }
 }

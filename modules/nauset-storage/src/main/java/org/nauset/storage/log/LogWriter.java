@@ -157,6 +157,20 @@ public final class LogWriter {
         return new LogCursor(files, unwrittenRecords);
     }
 
+    /** Passes the records from firstLocation to the end of its segment, each in an array that the next one may overwrite. */
+    public void readSegmentRecords(long firstLocation, Consumer<StoredRecord> consumer) throws IOException {
+        try (LogCursor cursor = openCursor()) {
+            for (long location = firstLocation; location < endLocation; ) {
+                StoredRecord record = cursor.scanRecord(location);
+                if (record.getType() == RecordType.SEAL) {
+                    return;
+                }
+                consumer.accept(record);
+                location = record.getEndLocation();
+            }
+        }
+    }
+
     /** Writes and syncs on the calling thread, once no task can run any more. */
     public void close() throws IOException {
         try (Closer closer = Closer.create()) {

@@ -1,6 +1,7 @@
 package org.nauset.storage.log;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.FileBuilder;
@@ -60,6 +61,25 @@ public final class SegmentFormat {
     /** False if the sync point is damaged. It is written within one sector, so no crash explains that. */
     public static boolean hasValidSyncPoint(RecordFile file) throws IOException {
         return file.findRecord(SYNC_POINT_OFFSET) != null;
+    }
+
+    /** Like {@link LogWriter#readSegmentRecords}, for a segment that may be damaged or missing. */
+    public static void readIntactRecords(StoreFiles files, long firstLocation, Consumer<StoredRecord> consumer)
+            throws IOException {
+        long number = Locations.getSegment(firstLocation);
+        if (!files.hasFile(FileKind.SEGMENT, number)) {
+            return;
+        }
+        try (RecordFile file = files.maskBadSectors().openFile(FileKind.SEGMENT, number)) {
+            for (long offset = Locations.getOffset(firstLocation);
+                    offset < file.getSize();
+                    offset = file.skipRecord(offset)) {
+                StoredRecord record = file.scanRecord(offset);
+                if (record != null) {
+                    consumer.accept(record);
+                }
+            }
+        }
     }
 
     public static void writeRecord(DiskFile file, StoredRecord record) throws IOException {

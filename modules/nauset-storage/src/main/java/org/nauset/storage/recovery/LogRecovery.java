@@ -87,13 +87,17 @@ public final class LogRecovery {
         long newSegment = tail.getLastSegment() + 1;
         if (isLiveDataLost) {
             LOGGER.warn(
-                    "Damage in directory={} may have removed safety records or recent units; the validator recovers as if its disk were empty",
+                    "Damage in directory={} may have removed safety records or recent units; the validator recovers from its peers",
                     files.getDisk());
-            // With the record, an operator can remove the mark if too many validators recover at once.
+            // With the record and the intact units, an operator can remove the mark if too many validators recover at
+            // once.
             Bytes markedRecord = SigningState.createMarkedRecord(tail.findProvenSigningRecord());
             state.safetyRecords().compute(SigningState.RECORD_KEY, (_, _) -> markedRecord);
-            state = state.withReplayLocation(SegmentFormat.getFirstLocation(newSegment));
-            replayWindow = new ReplayWindow(state.replayLocation());
+            state = state.withCheckedLocation(SegmentFormat.getFirstLocation(newSegment));
+            if (markedRecord == null) {
+                state = state.withReplayLocation(state.checkedLocation());
+                replayWindow = new ReplayWindow(state.replayLocation());
+            }
         }
         state = state.withRequiredHeight(reachableHeight);
         long endLocation = startSegment(newSegment);
@@ -146,12 +150,11 @@ public final class LogRecovery {
             FileScan scan = tail.getScan(files, segment);
             window.addUnit(scan.getTable().maxUnitRound());
             window.markSegmentEnd(segment);
-            if (scan.hasDamageFrom(state.replayLocation())) {
+            if (scan.hasDamageFrom(Math.max(state.replayLocation(), state.checkedLocation()))) {
                 isLiveDataLost = true;
                 if (scan.getEnd() != FileScan.End.TAIL) {
                     blocks.getIndex().indexFile(segment, BlockRecords::readContent);
                 }
-                break;
             }
         }
         return window;

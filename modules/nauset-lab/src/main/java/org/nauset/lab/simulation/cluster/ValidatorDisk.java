@@ -1,7 +1,9 @@
 package org.nauset.lab.simulation.cluster;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
@@ -116,6 +118,17 @@ public final class ValidatorDisk {
     /** Inverts a byte of any file in the data directory. */
     public void flipByte() {
         keptHeights = keptHeights.subtract(data.flipByte(data.disk.listAllFiles()));
+        isCorrupted = true;
+    }
+
+    /** Inverts the byte at this fraction of the largest segment. */
+    public void flipSegmentByte(double sizeFraction) throws IOException {
+        String name = data.disk.listAllFiles().stream()
+                .filter(fileName -> fileName.endsWith(".log"))
+                .max(Comparator.comparingLong(data.disk::getFileSize))
+                .orElseThrow();
+        data.disk.flipByte(name, (long) (sizeFraction * data.disk.getFileSize(name)));
+        keptHeights = keptHeights.intersect(data.readIntactHeights());
         isCorrupted = true;
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,6 @@ final class ClusterLink implements AutoCloseable {
         this.wakeUpHandler = wakeUpHandler;
         inheritedFenceEndSequence = counters.fenceEndSequence;
         sentFenceEndSequence = counters.nextSequence;
-        table.listKeys().forEach(this::queueKey);
     }
 
     void startDiscovery() {
@@ -149,8 +149,9 @@ final class ClusterLink implements AutoCloseable {
      */
     void sendChanges(GatewayStart knownHistory, @Nullable Bytes fenceTag, long signableEndSequence) {
         try {
-            Gateway opened = gateway == null ? openGateway(knownHistory, signableEndSequence) : gateway;
-            sendRows(opened, signableEndSequence);
+            long endSequence = Math.min(signableEndSequence, getWindowEndSequence());
+            Gateway opened = gateway == null ? openGateway(knownHistory, endSequence) : gateway;
+            sendRows(opened, endSequence);
             if (fenceTag != null) {
                 sendFence(opened, knownHistory, fenceTag);
             }
@@ -214,6 +215,9 @@ final class ClusterLink implements AutoCloseable {
             }
         });
         resumedKeys.clear();
+        if (inheritedFenceEndSequence > getWindowEndSequence()) {
+            sentFenceEndSequence = getWindowEndSequence();
+        }
         // The revocation of a key that was never enrolled has the ordinal that an enrolment would have.
         boolean mayLackEnrolment =
                 knownHistory.equals(REVOKED_HISTORY) && counters.nextOrdinal == context.getFirstOrdinal();
@@ -221,7 +225,8 @@ final class ClusterLink implements AutoCloseable {
                 mayLackEnrolment ? 0 : counters.nextOrdinal,
                 Math.max(sentFenceEndSequence, knownHistory.nextSequence()),
                 payloads,
-                Set.copyOf(listFenceSequences(knownHistory, 0, inheritedFenceEndSequence)),
+                Set.copyOf(
+                        listFenceSequences(knownHistory, 0, Math.min(inheritedFenceEndSequence, sentFenceEndSequence))),
                 deadlines);
         Gateway opened =
                 Gateway.open(context.client(), context.credentials(), context.gatewaySettings(), start, receipt -> {
@@ -251,23 +256,25 @@ final class ClusterLink implements AutoCloseable {
                 return;
             }
             if (sequence == cancelledSequence) {
-                PendingKey pending = unsentCancellations.pollFirstEntry().getValue();
-                watchOutcome(pending, opened.cancel(sequence, pending.createNextTag()));
+                PendingKey pending = Objects.requireNonNull(unsentCancellations.get(sequence));
+                if (!trySend(pending, () -> opened.cancel(sequence, pending.createNextTag()))) {
+                    return;
+                }
             } else {
-                isFull = !trySubmit(opened, Objects.requireNonNull(unsentInstructions.get(sequence)));
+                PendingKey pending = Objects.requireNonNull(unsentInstructions.get(sequence));
+                isFull = !trySend(pending, () -> opened.submit(sequence, pending.payload, pending.binding.deadline()));
             }
         }
     }
 
     /** After a refusal, the next receipt or heartbeat causes another attempt. */
-    private boolean trySubmit(Gateway opened, PendingKey pending) {
+    private boolean trySend(PendingKey pending, Supplier<Submission> sender) {
         try {
-            watchOutcome(
-                    pending, opened.submit(pending.binding.sequence(), pending.payload, pending.binding.deadline()));
-            unsentInstructions.remove(pending.binding.sequence());
+            watchOutcome(pending, sender.get());
+            removeKey(pending);
             return true;
         } catch (ClientException error) {
-            if (error.getCode() != ErrorCode.OVERLOADED) {
+            if (error.getCode() != ErrorCode.OVERLOADED && error.getCode() != ErrorCode.BEYOND_WINDOW) {
                 throw error;
             }
             return false;
@@ -277,10 +284,10 @@ final class ClusterLink implements AutoCloseable {
     private void sendFence(Gateway opened, GatewayStart knownHistory, Bytes tag) {
         abandonedSequences.forEach(sequence -> watchFence(opened.cancel(sequence)));
         abandonedSequences.clear();
-        long endSequence = counters.fenceEndSequence;
+        long endSequence = Math.min(counters.fenceEndSequence, getWindowEndSequence());
         if (sentFenceEndSequence < endSequence) {
             for (long sequence : listFenceSequences(knownHistory, sentFenceEndSequence, endSequence)) {
-                watchFence(opened.cancel(sequence, sequence == endSequence - 1 ? tag : Bytes.EMPTY));
+                watchFence(opened.cancel(sequence, sequence == counters.fenceEndSequence - 1 ? tag : Bytes.EMPTY));
             }
             sentFenceEndSequence = endSequence;
         }
@@ -302,6 +309,14 @@ final class ClusterLink implements AutoCloseable {
                 .filter(sequence ->
                         sequence >= firstSequence && sequence < endSequence && table.findBySequence(sequence) == null)
                 .toList();
+    }
+
+    /** A higher number could not become final before the lowest row, and would only fill the gateway's in-flight limit. */
+    private long getWindowEndSequence() {
+        return table.getCount() == 0
+                ? Long.MAX_VALUE
+                : table.getLowestSequence()
+                        + context.committees().getCommittee().parameters().sequenceWindow();
     }
 
     private static long getFirstSequence(NavigableMap<Long, PendingKey> keys) {

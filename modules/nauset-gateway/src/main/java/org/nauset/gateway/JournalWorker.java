@@ -174,7 +174,7 @@ final class JournalWorker {
         try (Session session = new Session(context, journal, wakeUpSignal::release)) {
             hasConnected = true;
             hasSeenTables = true;
-            while (closeSignal.getCount() > 0 && !(isDraining && requests.isEmpty() && status.pendingCount() == 0)) {
+            while (closeSignal.getCount() > 0 && !(isDraining && requests.isEmpty() && !session.hasOpenSequences())) {
                 wakeUpSignal.drainPermits();
                 requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
                 session.runStep(stepRequests);

@@ -30,6 +30,8 @@ final class PendingKey {
     private final Digest gatewayId;
     private final List<CompletableFuture<Outcome>> waiters = new ArrayList<>(1);
     private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+    /** At the last removal of the completed waiters. */
+    private int openWaiterCount;
 
     PendingKey(PendingRow row, Digest gatewayId) {
         binding = row.binding();
@@ -48,11 +50,11 @@ final class PendingKey {
     }
 
     /** Returns false if a cancellation was requested already. */
-    boolean requestCancellation(boolean isTagged) {
+    boolean requestCancellation() {
         if (cancelRequest != CancelRequest.NONE) {
             return false;
         }
-        cancelRequest = isTagged ? CancelRequest.TAGGED : CancelRequest.UNTAGGED;
+        cancelRequest = CancelRequest.UNSIGNED;
         return true;
     }
 
@@ -102,7 +104,10 @@ final class PendingKey {
             return GuardedFuture.createCopy(result);
         }
         CompletableFuture<Outcome> waiter = new GuardedFuture<>();
-        waiters.removeIf(CompletableFuture::isDone);
+        if (waiters.size() > 2 * openWaiterCount) {
+            waiters.removeIf(CompletableFuture::isDone);
+            openWaiterCount = waiters.size();
+        }
         waiters.add(waiter);
         return waiter;
     }

@@ -183,7 +183,7 @@ final class RequestBatch {
                     CompletableFuture.completedFuture(PendingKey.createOutcome(row.receipt())));
         }
         checkPayload(request, pending.binding);
-        if (request.kind() == Request.Kind.CANCEL && pending.requestCancellation(context.supportsTags())) {
+        if (request.kind() == Request.Kind.CANCEL && pending.requestCancellation()) {
             cancelledKeys.add(pending);
         }
         return new DurableSubmission(

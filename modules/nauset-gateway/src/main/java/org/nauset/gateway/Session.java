@@ -13,6 +13,7 @@ import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.gateway.internal.journal.OutcomeRow;
 import org.nauset.gateway.internal.journal.PendingRow;
+import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.EntryKind;
@@ -45,6 +46,9 @@ final class Session implements AutoCloseable {
     private final PendingTable table = new PendingTable();
     private final ClusterLink link;
     private final Fence fence;
+    /** The rows that the link has not been told about. */
+    private final List<PendingKey> changedKeys = new ArrayList<>();
+
     private Phase phase = Phase.RECOVERING;
     /** The end of the highest reservation of a final row. */
     private long confirmedEndSequence;
@@ -63,6 +67,7 @@ final class Session implements AutoCloseable {
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
+        changedKeys.addAll(table.listKeys());
         markDisplacedKeys();
         if (counters.revocation == null) {
             link.startDiscovery();
@@ -85,12 +90,20 @@ final class Session implements AutoCloseable {
         }
         RequestBatch batch = new RequestBatch(journal, table, context, createStatus());
         batch.writeRequests(requests);
+        batch.getChangedKeys().forEach(changedKeys::add);
+        if (history != null) {
+            queueChangedKeys();
+        }
         journal.commitChanges();
-        batch.getChangedKeys().forEach(link::queueKey);
         if (history != null && counters.revocation == null) {
             link.sendChanges(history, fence.getTag(), computeSignableEndSequence());
         }
         batch.sendReplies();
+    }
+
+    /** Whether the journal lacks the receipt of a row, or of a number of the started fence. */
+    boolean hasOpenSequences() {
+        return table.getCount() > 0 || (phase != Phase.ACTIVE && fence.getTag() != null);
     }
 
     boolean hasQueuedReceipts() {
@@ -120,6 +133,22 @@ final class Session implements AutoCloseable {
         }
         String error = link.getDiscoveryError();
         return "the gateway is waiting for a quorum of validators" + (error == null ? "" : "; last_error=" + error);
+    }
+
+    /** Only the discovery shows the current protocol version, so whether a cancellation has a tag is decided here. */
+    private void queueChangedKeys() throws SQLException {
+        List<PendingRow> cancelledRows = new ArrayList<>();
+        for (PendingKey pending : changedKeys) {
+            if (pending.equals(table.findByKey(pending.binding.key()))) {
+                if (pending.cancelRequest == CancelRequest.UNSIGNED) {
+                    pending.cancelRequest = context.supportsTags() ? CancelRequest.TAGGED : CancelRequest.UNTAGGED;
+                    cancelledRows.add(pending.toRow());
+                }
+                link.queueKey(pending);
+            }
+        }
+        changedKeys.clear();
+        journal.updatePendingRows(cancelledRows);
     }
 
     private boolean isRecovered() {
@@ -159,7 +188,7 @@ final class Session implements AutoCloseable {
     }
 
     /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
-    private void cancelUnorderableKeys() throws SQLException {
+    private void cancelUnorderableKeys() {
         Committee committee = context.committees().getCommittee();
         if (committee.equals(checkedCommittee) || !context.committees().isCurrent() || isWaitingForActivation()) {
             return;
@@ -168,10 +197,9 @@ final class Session implements AutoCloseable {
         for (PendingKey pending : table.listKeys()) {
             if ((pending.payload.getLength() > context.getMaxPayloadBytes()
                             || (pending.binding.deadline() != null && !context.supportsDeadlines()))
-                    && pending.requestCancellation(context.supportsTags())) {
+                    && pending.requestCancellation()) {
                 LOGGER.warn("Cancelling idempotency_key={}, which exceeds the cluster's limits", pending.binding.key());
-                journal.updatePendingRows(List.of(pending.toRow()));
-                link.queueKey(pending);
+                changedKeys.add(pending);
             }
         }
     }
@@ -250,6 +278,8 @@ final class Session implements AutoCloseable {
                 removedSequences.add(pending.binding.sequence());
                 if (isForeign) {
                     abandonKey(pending, leaf.sequence());
+                } else if (pending.isDisplaced && leaf.kind() == EntryKind.REVOCATION) {
+                    pending.failWaiters("another instance may have decided the key; submit it again");
                 } else {
                     pending.completeWaiters(receipt);
                     outcomes.add(new OutcomeRow(pending.binding, receipt, false));

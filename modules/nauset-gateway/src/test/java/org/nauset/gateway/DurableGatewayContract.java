@@ -22,7 +22,6 @@ import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
-import org.nauset.client.member.MemberClient;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.journal.Database;
 import org.nauset.gateway.internal.journal.Journal;
@@ -220,8 +219,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         waitUntil(() -> countEnvelopes() > envelopeCount);
         first.close();
         cluster.setLatencyMillis(0);
-        Receipt revocation = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
-                .revokeClient(cluster.getGatewayCredentials(0).getCaller().toIdentity(), FakeCluster.TIMEOUT);
+        Receipt revocation = revokeKey(cluster.getGatewayCredentials(0));
 
         for (int startIndex = 0; startIndex < 2; startIndex++) {
             DurableGateway gateway = openActiveGateway("a");
@@ -310,6 +308,28 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     }
 
     @Test
+    void longFenceStaysWithinTheSequenceWindowOfThePendingRows() throws Exception {
+        committees.sequenceWindow = 256;
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, MAX_PENDING_SPAN);
+        first.close();
+        executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
+        startTimeout = Duration.ZERO;
+        // The second start inherits the fence of the first.
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway gateway = openGateway(getJournal("a"), 0);
+            waitUntil(() -> gateway.getStatus().gateway() != null);
+            assertThat(gateway.getStatus().gateway().inFlightCount()).isBetween(200, 256);
+            gateway.close();
+        }
+        setBehavior(Behavior.HONEST);
+
+        payKeys(openActiveGateway("a"), 0, MAX_PENDING_SPAN);
+        assertOrderedOnce(MAX_PENDING_SPAN);
+    }
+
+    @Test
     void discoveryIsRepeatedAfterItsTimeout() throws Exception {
         startTimeout = Duration.ZERO;
         discoveryTimeout = Duration.ofSeconds(2);
@@ -333,8 +353,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     @Test
     void keyThatWasRevokedBeforeItsEnrolmentAnswersRevoked() throws Exception {
         Credentials credentials = createUnknownCredentials();
-        Receipt revocation = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
-                .revokeClient(credentials.getCaller().toIdentity(), FakeCluster.TIMEOUT);
+        Receipt revocation = revokeKey(credentials);
 
         assertThat(waitForOutcome(openGateway(getJournal("a"), credentials).submit("k0", createPayload(0))))
                 .isEqualTo(new Outcome(Outcome.Status.REVOKED, revocation));
@@ -347,8 +366,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         payKeys(first, 0, 1);
         first.close();
         if (isRevoked) {
-            new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
-                    .revokeClient(cluster.getGatewayCredentials(0).getCaller().toIdentity(), FakeCluster.TIMEOUT);
+            revokeKey(cluster.getGatewayCredentials(0));
         }
         cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
 
@@ -387,6 +405,21 @@ abstract class DurableGatewayContract extends StaleJournalContract {
 
         payKeys(openActiveGateway("a"), 0, 10);
         assertOrderedOnce(10);
+    }
+
+    @Test
+    void drainCompletesTheFence() throws Exception {
+        setBehavior(Behavior.CENSOR);
+        startTimeout = Duration.ZERO;
+        DurableGateway first = openGateway(getJournal("a"), 0);
+        waitUntil(() -> countEnvelopes() > 0);
+        first.drain(Duration.ZERO);
+        setBehavior(Behavior.HONEST);
+        waitForResult(first.waitForTermination());
+        assertThat(cluster.getLedger().getEntries()).hasSize(MIN_RESERVED_COUNT + 1);
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, 1);
     }
 
     @Test

@@ -3,10 +3,11 @@ package org.nauset.gateway;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
-/** A committee whose version and payload limit a test changes. The fake validators check neither. */
+/** A committee whose version and limits a test changes. The fake validators check none of them. */
 final class FakeCommittees implements CommitteeSource {
     volatile int protocolVersion = Committee.NEWEST_PROTOCOL_VERSION;
     volatile int maxPayloadBytes;
+    volatile int sequenceWindow;
     volatile boolean isCurrent = true;
     volatile boolean isActivationExpected;
 
@@ -14,6 +15,7 @@ final class FakeCommittees implements CommitteeSource {
 
     FakeCommittees(Committee first) {
         this.first = first;
+        sequenceWindow = first.parameters().sequenceWindow();
         maxPayloadBytes = first.parameters().maxPayloadBytes();
     }
 
@@ -29,7 +31,7 @@ final class FakeCommittees implements CommitteeSource {
                 base.fixedVotes(),
                 base.priorityTierSize(),
                 base.gcDepth(),
-                base.sequenceWindow(),
+                sequenceWindow,
                 base.snapshotInterval(),
                 base.maxGatewaysPerMember(),
                 base.maxReadersPerMember());

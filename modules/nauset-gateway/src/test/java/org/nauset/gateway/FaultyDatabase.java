@@ -76,6 +76,11 @@ final class FaultyDatabase implements Database {
     }
 
     @Override
+    public String getRowVersionExpression() {
+        return database.getRowVersionExpression();
+    }
+
+    @Override
     public void close() throws SQLException {
         database.close();
     }

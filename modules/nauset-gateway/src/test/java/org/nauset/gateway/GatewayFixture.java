@@ -23,9 +23,11 @@ import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Outcome;
+import org.nauset.client.member.MemberClient;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.journal.Database;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
@@ -145,6 +147,17 @@ abstract class GatewayFixture {
         censored.close();
         GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT);
         setBehavior(Behavior.HONEST);
+    }
+
+    Receipt revokeKey(Credentials credentials) {
+        return new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
+                .revokeClient(credentials.getCaller().toIdentity(), FakeCluster.TIMEOUT);
+    }
+
+    static DurableSubmission submitUntilAccepted(DurableGateway gateway, int index) {
+        waitUntil(() -> waitForResult(
+                gateway.submit("k" + index, createPayload(index)).handle((submission, failure) -> failure == null)));
+        return waitForResult(gateway.find("k" + index));
     }
 
     void setBehavior(Behavior behavior) {

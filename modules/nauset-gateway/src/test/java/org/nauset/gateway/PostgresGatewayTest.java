@@ -2,6 +2,7 @@ package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.nauset.client.fake.FakeCluster.waitUntil;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,7 +53,7 @@ class PostgresGatewayTest extends DurableGatewayContract {
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
-        FakeCluster.waitUntil(() -> !server.isAlive() || isAcceptingConnections());
+        waitUntil(() -> !server.isAlive() || isAcceptingConnections());
         assertThat(server.isAlive()).as(Files.readString(logFile)).isTrue();
     }
 
@@ -111,13 +112,26 @@ class PostgresGatewayTest extends DurableGatewayContract {
             for (String setting : List.of("local", "off", "remote_apply", "on")) {
                 executeSql("a", "ALTER SYSTEM SET synchronous_commit = " + setting);
                 queryValue(database, "SELECT pg_reload_conf()");
-                FakeCluster.waitUntil(
-                        () -> queryValue(database, "SHOW synchronous_commit").equals(setting));
+                waitUntil(() -> queryValue(database, "SHOW synchronous_commit").equals(setting));
                 journal.extendFence(1);
                 journal.commitChanges();
                 assertThat(queryValue(database, "SELECT setting FROM commits")).isEqualTo(setting.replace("off", "on"));
             }
         }
+    }
+
+    @Test
+    void unfinishedRestoreOfACurrentDumpEndsTheSession() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        payKeys(gateway, 0, 1);
+        waitUntil(() -> gateway.getStatus().pendingCount() == 0);
+        executeSql(
+                "a",
+                "CREATE TABLE backup AS SELECT * FROM nauset_gateway; DELETE FROM nauset_outcomes;"
+                        + " DELETE FROM nauset_gateway; INSERT INTO nauset_gateway SELECT * FROM backup");
+
+        assertRefused(gateway.submit("k0", createPayload(0)), ErrorCode.UNAVAILABLE);
+        waitUntil(() -> gateway.getStatus().detail().contains("the journal is incomplete"));
     }
 
     @Test
@@ -129,7 +143,7 @@ class PostgresGatewayTest extends DurableGatewayContract {
         String host = "127.0.0.1:" + port;
         JournalSettings settings =
                 JournalSettings.createForPostgres("jdbc:postgresql://" + host + "," + host + "/postgres?user=guarded");
-        FakeCluster.waitUntil(() ->
+        waitUntil(() ->
                 catchThrowable(() -> settings.opener.openDatabase(Digest.ZERO).close()) != null);
 
         Path passwordFile = Files.writeString(directory.resolve("pgpass"), host + ":postgres:guarded:secret\n");
@@ -147,7 +161,7 @@ class PostgresGatewayTest extends DurableGatewayContract {
         try (Database holder = getJournal("a")
                 .opener
                 .openDatabase(cluster.getGatewayCredentials(0).getClientId())) {
-            FakeCluster.waitUntil(() -> tryLock(holder));
+            waitUntil(() -> tryLock(holder));
             String processId = queryValue(holder, "SELECT pg_backend_pid()");
             runCommand("bash", "-c", "kill -STOP " + processId);
             try {

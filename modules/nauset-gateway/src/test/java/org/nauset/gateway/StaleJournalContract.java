@@ -91,6 +91,60 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     @Test
+    void rowsOfAnAbandonedJournalAreNotAnsweredAsRevoked() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, MAX_PENDING_SPAN);
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        payKeys(second, MAX_PENDING_SPAN - 1, 1);
+        second.close();
+        revokeKey(cluster.getGatewayCredentials(0));
+
+        payKeys(openActiveGateway("a"), MAX_PENDING_SPAN - 1, 1);
+    }
+
+    @Test
+    void restoreThatEndsNoConnectionEndsTheSession() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        executeSql("a", "CREATE TABLE backup AS SELECT * FROM nauset_gateway");
+        payKeys(gateway, 0, 1);
+        waitUntil(() -> gateway.getStatus().pendingCount() == 0);
+        executeSql(
+                "a",
+                "BEGIN; DELETE FROM nauset_outcomes; DELETE FROM nauset_gateway;"
+                        + " INSERT INTO nauset_gateway SELECT * FROM backup; COMMIT");
+
+        assertThat(submitUntilAccepted(gateway, 0).isRecovered()).isTrue();
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void cancellationIsTaggedAlthoughTheInstanceHadNotLearnedTheProtocolVersion() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, 1);
+        endCensorship(first);
+        setBehavior(Behavior.SILENT);
+        committees.protocolVersion = Committee.FIRST_PROTOCOL_VERSION;
+        startTimeout = Duration.ZERO;
+        DurableGateway second = openGateway(getJournal("a"), 0);
+        waitForPhase(second, Phase.RECOVERING);
+        waitForResult(second.cancel("k0"));
+        second.close();
+        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        setBehavior(Behavior.HONEST);
+        DurableGateway third = openActiveGateway("a");
+        Outcome expected = waitForOutcome(third.find("k0"));
+        third.close();
+
+        assertThat(waitForOutcome(openActiveGateway("empty").submit("k0", createPayload(0))))
+                .isEqualTo(expected);
+        assertOrderedOnce(0);
+    }
+
+    @Test
     void intactJournalCancelsOnlyItsReservation() throws Exception {
         openActiveGateway("a").close();
         DurableGateway second = openActiveGateway("a");

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -37,6 +38,11 @@ final class GatewayServer implements AutoCloseable {
     static final int MAX_CONNECTION_COUNT = 16_384;
     /** Above the longest wait of a request. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Connections that never send a request must not exclude other callers and the probes. */
+    private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final String CROWDED_ATTRIBUTE = "nauset.is_crowded";
 
     private final Server server;
     private final ServerConnector connector;
@@ -74,7 +80,16 @@ final class GatewayServer implements AutoCloseable {
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
         connector.setAcceptQueueSize(maxConnectionCount);
         server.addConnector(connector);
-        server.addBean(new NetworkConnectionLimit(maxConnectionCount, server));
+        NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(maxConnectionCount, server);
+        server.addBean(connectionLimit);
+        connector.addEventListener(new Connection.Listener() {
+            @Override
+            public void onOpened(Connection connection) {
+                if (connectionLimit.getNetworkConnectionCount() > maxPersistentCount) {
+                    connection.getEndPoint().setIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
+                }
+            }
+        });
         try {
             connector.open();
         } catch (IOException exception) {
@@ -91,12 +106,20 @@ final class GatewayServer implements AutoCloseable {
             public boolean handle(Request request, Response response, Callback callback) throws Exception {
                 if (connector.getConnectedEndPoints().size() > maxPersistentCount) {
                     response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+                    request.setAttribute(CROWDED_ATTRIBUTE, true);
                 }
+                // A request that waits for its outcome is not idle.
+                request.addIdleTimeoutListener(timeout -> false);
                 return super.handle(request, response, callback);
             }
         });
         server.setErrorHandler(GatewayHandler::handleProtocolError);
         server.start();
+    }
+
+    /** Whether the request must not wait, because waiting ones, which their callers may have abandoned, fill the connections. */
+    static boolean isCrowded(Request request) {
+        return request.getAttribute(CROWDED_ATTRIBUTE) != null;
     }
 
     String getUrl() {

@@ -93,7 +93,7 @@ final class InstructionResource {
                         HttpStatus.METHOD_NOT_ALLOWED_405, "method=" + method + "; expected one of " + METHODS);
         };
         DurableSubmission submission = reply.get(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        Outcome outcome = waitForOutcome(submission, waitSeconds);
+        Outcome outcome = waitForOutcome(submission, GatewayServer.isCrowded(request) ? 0 : waitSeconds);
         return HttpReply.createJson(
                 outcome == null ? HttpStatus.ACCEPTED_202 : HttpStatus.OK_200,
                 new InstructionBody(

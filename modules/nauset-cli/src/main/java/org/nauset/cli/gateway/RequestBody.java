@@ -3,6 +3,7 @@ package org.nauset.cli.gateway;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
@@ -38,8 +39,12 @@ final class RequestBody implements AutoCloseable {
             byte[] start = input.readNBytes((int) maxLength + 1);
             return start.length <= maxPayloadBytes ? Bytes.wrap(start) : readOversizedPayload(start);
         } catch (IOException exception) {
+            // A timeout is no fault of the request, and is short while the server is near its connection limit.
             throw new HttpRefusalException(
-                    HttpStatus.BAD_REQUEST_400, "the body is incomplete: " + exception.getMessage());
+                    exception.getCause() instanceof TimeoutException
+                            ? HttpStatus.SERVICE_UNAVAILABLE_503
+                            : HttpStatus.BAD_REQUEST_400,
+                    "the body is incomplete: " + exception.getMessage());
         }
     }
 

@@ -60,6 +60,16 @@ class GatewayServerTest {
     }
 
     @Test
+    void connectionsThatSendNothingDoNotExcludeANewCaller() throws IOException {
+        for (int index = 0; index < MAX_CONNECTION_COUNT + 2; index++) {
+            sockets.add(new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    URI.create(server.getUrl()).getPort()));
+        }
+        assertThat(requestBody("/")).isEqualTo("{}");
+    }
+
+    @Test
     void namesTheCauseOfAnInvalidPath() throws IOException {
         assertThat(requestBody("/a%zz")).contains("malformed", "Bad Request: ");
     }

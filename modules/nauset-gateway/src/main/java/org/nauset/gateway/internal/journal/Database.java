@@ -13,6 +13,9 @@ public interface Database extends AutoCloseable {
     /** A true SQL condition whose evaluation makes the commit of the current transaction durable. */
     String getDurabilityCondition();
 
+    /** An SQL expression of type BIGINT that changes when a restore rewrites a row, unless every restore is atomic. */
+    String getRowVersionExpression();
+
     /** Takes the journal's lock until the connection ends. Returns false while another instance holds it. */
     boolean tryLock() throws SQLException;
 

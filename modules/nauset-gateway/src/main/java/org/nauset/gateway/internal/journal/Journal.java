@@ -1,10 +1,12 @@
 package org.nauset.gateway.internal.journal;
 
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,11 @@ public final class Journal {
     private final Database database;
     private final StatementCache statements;
     private final JournalCounters counters = new JournalCounters();
+    private final SecureRandom random = new SecureRandom();
+    /** Every commit replaces it with a random number, so neither an earlier instance nor a backup has the current one. */
     private long generation;
+
+    private long rowVersion;
     private long pendingCount;
     private long outcomeCount;
     private boolean hasOrphans;
@@ -66,12 +72,15 @@ public final class Journal {
         schema.checkStructure();
         // An SQLite transaction that has read cannot wait for another writer.
         connection.commit();
-        statements.updateRows("UPDATE nauset_gateway SET generation = generation + 1 WHERE id = 1 AND "
-                + database.getDurabilityCondition());
+        statements.updateRows(
+                "UPDATE nauset_gateway SET generation = ? WHERE id = 1 AND " + database.getDurabilityCondition(),
+                random.nextLong());
         if (readFormatVersion(owner) < JournalSchema.FORMAT_VERSION) {
             schema.migrateTables(owner.maxPendingSpan());
         }
-        statements.queryRows("SELECT * FROM nauset_gateway WHERE id = 1", this::loadGatewayRow);
+        statements.queryRows(
+                "SELECT *, " + database.getRowVersionExpression() + " AS row_version FROM nauset_gateway WHERE id = 1",
+                this::loadGatewayRow);
         connection.commit();
         checkRowCount("nauset_outcomes", schema.countOutcomes(), outcomeCount);
         hasOrphans = !statements
@@ -100,9 +109,9 @@ public final class Journal {
      * @throws SQLException also if a row is missing
      */
     public List<PendingRow> readPendingRows() throws SQLException {
-        List<long[]> sizes =
-                statements.queryRows("SELECT sequence, length(payload) FROM nauset_pending ORDER BY sequence", row ->
-                        new long[] {row.getLong(1), row.getLong(2)});
+        List<long[]> sizes = statements.queryRows(
+                "SELECT sequence, length(payload) FROM nauset_pending ORDER BY sequence",
+                StatementCache::readNumberPair);
         List<PendingRow> rows = new ArrayList<>();
         for (int index = 0; index < sizes.size(); ) {
             long firstSequence = sizes.get(index)[0];
@@ -179,10 +188,12 @@ public final class Journal {
                 "UPDATE nauset_pending SET has_open_key_tag = ?, is_cancel_requested = ?, is_cancellation_tagged = ?"
                         + " WHERE sequence = ?",
                 rows,
-                row -> List.of(
+                row -> Arrays.asList(
                         row.hasOpenKeyTag(),
                         row.cancelRequest() != CancelRequest.NONE,
-                        row.cancelRequest() == CancelRequest.TAGGED,
+                        row.cancelRequest() == CancelRequest.UNSIGNED
+                                ? null
+                                : row.cancelRequest() == CancelRequest.TAGGED,
                         row.binding().sequence()));
     }
 
@@ -232,14 +243,18 @@ public final class Journal {
     /**
      * Makes the changes durable. Without any it writes nothing, and serves as the heartbeat.
      *
-     * @throws SQLException also if another instance has opened the journal
+     * @throws SQLException also if another instance has opened the journal, or it was restored
      */
     public void commitChanges() throws SQLException {
-        int rowCount = hasChanges || counters.nextOrdinal != savedOrdinal
-                ? statements.updateRows(
+        String condition = " WHERE id = 1 AND generation = ? AND " + database.getRowVersionExpression() + " = ?";
+        String stateColumns = "generation, " + database.getRowVersionExpression();
+        List<long[]> states = hasChanges || counters.nextOrdinal != savedOrdinal
+                ? statements.queryRows(
                         "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
-                                + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?"
-                                + " WHERE id = 1 AND generation = ? AND " + database.getDurabilityCondition(),
+                                + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
+                                + " generation = ?" + condition + " AND " + database.getDurabilityCondition()
+                                + " RETURNING " + stateColumns,
+                        StatementCache::readNumberPair,
                         counters.nextSequence,
                         counters.nextOrdinal,
                         counters.fenceEndSequence,
@@ -248,14 +263,19 @@ public final class Journal {
                         counters.displacedEndSequence,
                         pendingCount,
                         outcomeCount,
-                        generation)
-                : statements
-                        .queryRows(
-                                "SELECT 1 FROM nauset_gateway WHERE id = 1 AND generation = ?", row -> true, generation)
-                        .size();
-        if (rowCount != 1) {
-            throw new SQLException("another instance has taken the journal from generation=" + generation);
+                        random.nextLong(),
+                        generation,
+                        rowVersion)
+                : statements.queryRows(
+                        "SELECT " + stateColumns + " FROM nauset_gateway" + condition,
+                        StatementCache::readNumberPair,
+                        generation,
+                        rowVersion);
+        if (states.isEmpty()) {
+            throw new SQLException("another instance has taken the journal, or a restore has replaced it");
         }
+        generation = states.get(0)[0];
+        rowVersion = states.get(0)[1];
         database.getConnection().commit();
         hasChanges = false;
         savedOrdinal = counters.nextOrdinal;
@@ -280,6 +300,7 @@ public final class Journal {
 
     private JournalCounters loadGatewayRow(ResultSet row) throws SQLException {
         generation = row.getLong("generation");
+        rowVersion = row.getLong("row_version");
         pendingCount = row.getLong("pending_count");
         outcomeCount = row.getLong("outcome_count");
         counters.nextSequence = row.getLong("next_sequence");
@@ -332,6 +353,9 @@ public final class Journal {
 
     private static PendingRow readPendingRow(ResultSet row) throws SQLException {
         CancelRequest cancellation = row.getBoolean(8) ? CancelRequest.TAGGED : CancelRequest.UNTAGGED;
+        if (row.wasNull()) {
+            cancellation = CancelRequest.UNSIGNED;
+        }
         return new PendingRow(
                 readBinding(row),
                 Bytes.wrap(row.getBytes(5)),

@@ -41,7 +41,7 @@ public final class JournalSchema {
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_pending ADD has_open_key_tag BOOLEAN NOT NULL DEFAULT FALSE",
-            "ALTER TABLE nauset_pending ADD is_cancellation_tagged BOOLEAN NOT NULL DEFAULT FALSE");
+            "ALTER TABLE nauset_pending ADD is_cancellation_tagged BOOLEAN DEFAULT FALSE");
 
     /** The first column of each index, the primary keys apart. A dump creates these after it has loaded every row. */
     private static final Set<String> INDEXED_OUTCOME_COLUMNS =
@@ -115,7 +115,7 @@ public final class JournalSchema {
                             "SELECT count(*), max(decided_millis) FROM nauset_outcomes WHERE decided_millis > ?"
                                     + " AND decided_millis <= (SELECT max(decided_millis) FROM (SELECT decided_millis"
                                     + " FROM nauset_outcomes WHERE decided_millis > ? ORDER BY decided_millis LIMIT ?) page)",
-                            row -> new long[] {row.getLong(1), row.getLong(2)},
+                            StatementCache::readNumberPair,
                             lastMillis,
                             lastMillis,
                             COUNT_PAGE_ROW_COUNT)

@@ -11,6 +11,8 @@ public record PendingRow(KeyBinding binding, Bytes payload, boolean hasOpenKeyTa
     /** The cancellation that is signed in place of the instruction. */
     public enum CancelRequest {
         NONE,
+        /** It becomes one of the next two once the protocol version is known. */
+        UNSIGNED,
         /** Before protocol version 3. */
         UNTAGGED,
         TAGGED

@@ -119,6 +119,11 @@ public final class PostgresDatabase implements Database {
     }
 
     @Override
+    public String getRowVersionExpression() {
+        return "xmin::text::bigint";
+    }
+
+    @Override
     public void close() throws SQLException {
         connection.close();
     }

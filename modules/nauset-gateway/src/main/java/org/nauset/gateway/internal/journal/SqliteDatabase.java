@@ -78,6 +78,11 @@ public final class SqliteDatabase implements Database {
     public void sendHeartbeat() {}
 
     @Override
+    public String getRowVersionExpression() {
+        return "0";
+    }
+
+    @Override
     public void close() throws SQLException {
         try (FileChannel unusedJvmLock = jvmLockChannel;
                 FileChannel unusedLock = lockChannel) {

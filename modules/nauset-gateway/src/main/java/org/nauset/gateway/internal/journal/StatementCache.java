@@ -35,6 +35,10 @@ final class StatementCache {
         this.progressHandler = progressHandler;
     }
 
+    static long[] readNumberPair(ResultSet row) throws SQLException {
+        return new long[] {row.getLong(1), row.getLong(2)};
+    }
+
     /** Returns the number of changed rows. */
     int updateRows(String sql, Object... parameters) throws SQLException {
         database.sendHeartbeat();

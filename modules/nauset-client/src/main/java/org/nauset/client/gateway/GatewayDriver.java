@@ -199,12 +199,14 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
         errors.recordAuthentication(validatorIndex);
+        errors.recordMissingData(validatorIndex, status == null || status.getNextOrdinal() <= router.getNextOrdinal());
         boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
                 Math.max(Math.max(0, hintedOpenSequence), status == null ? 0 : status.getLowestOpenSequence());
         if (isFirstStatus && !deferredRequests.isEmpty()) {
             reviewDeferredRequests();
         }
+        checkErrors();
     }
 
     @Override
@@ -236,6 +238,10 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         boolean isTransient = error.getCode() == ErrorCode.BAD_SIGNATURE && hintedOpenSequence >= 0;
         errors.addError(
                 validatorIndex, isTransient ? new ClientException(ErrorCode.UNAVAILABLE, error.toString()) : error);
+        checkErrors();
+    }
+
+    private void checkErrors() {
         ClientException conclusive = errors.findConclusiveError();
         if (conclusive == null) {
             return;

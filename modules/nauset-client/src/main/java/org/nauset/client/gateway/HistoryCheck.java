@@ -10,6 +10,7 @@ import org.nauset.client.internal.routing.Backoff;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 
@@ -21,8 +22,8 @@ import org.nauset.protocol.grpc.GatewayStatus;
  * reported no more. A quorum includes an honest signer of every checkpoint, so no entry that was certified before the check is missed.
  */
 final class HistoryCheck {
-    /** Until then, only a quorum and a replacement for each failure are asked. */
-    private static final long HEDGE_DELAY_MILLIS = 1000;
+    private static final long MIN_HEDGE_DELAY_MILLIS = 500;
+    private static final long MAX_HEDGE_DELAY_MILLIS = 1000;
 
     private static final long MIN_RETRY_MILLIS = 100;
     private static final long MAX_RETRY_MILLIS = 800;
@@ -35,6 +36,9 @@ final class HistoryCheck {
     private final List<Probe> probes = new ArrayList<>();
 
     private ValidatorDirectory directory;
+
+    /** Until then, only a quorum and a replacement for each failure are asked. */
+    private long hedgeMillis = Long.MAX_VALUE;
 
     /** @param eventHandler must call {@link #runStep} */
     HistoryCheck(GatewayPorts ports, Runnable eventHandler) {
@@ -69,8 +73,14 @@ final class HistoryCheck {
             directory = ports.getDirectory();
             createProbes();
         }
-        boolean isHedging = nowMillis - startMillis >= HEDGE_DELAY_MILLIS;
-        long dueMillis = isHedging ? Long.MAX_VALUE : startMillis + HEDGE_DELAY_MILLIS;
+        Committee committee = directory.getCommittee();
+        // While more than f are silent, the validators are probably busy with other gateways' handshakes.
+        if (hedgeMillis == Long.MAX_VALUE && countReplies() >= committee.getQuorumSize() - committee.getFaultBound()) {
+            hedgeMillis = nowMillis
+                    + Math.max(MIN_HEDGE_DELAY_MILLIS, Math.min(MAX_HEDGE_DELAY_MILLIS, nowMillis - startMillis));
+        }
+        boolean isHedging = nowMillis >= hedgeMillis;
+        long dueMillis = isHedging ? Long.MAX_VALUE : hedgeMillis;
         int missingCount = isHedging ? probes.size() : directory.getCommittee().getQuorumSize();
         for (Probe probe : probes) {
             if (missingCount == 0) {

@@ -199,6 +199,19 @@ class GatewayHistoryTest {
     }
 
     @Test
+    void reportsAPrunedStartWhileIdleAlthoughValidatorsLag() {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(Fault.LAGGING, 0, 3);
+        Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
+
+        ports.runUntil(200_000);
+
+        assertThat(gateway.waitForTermination())
+                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+    }
+
+    @Test
     void acceptsTheLowestUnusedNumberAfterADescendingSeries() {
         Gateway gateway = Gateway.open(
                 ports, GatewaySettings.DEFAULTS.withMaxInFlightInstructions(2), GatewayStart.FIRST_USE, receipt -> {});

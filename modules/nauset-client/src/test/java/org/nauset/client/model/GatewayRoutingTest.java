@@ -157,7 +157,7 @@ class GatewayRoutingTest {
         assertThat(summary.unfinishedCount()).isZero();
     }
 
-    /** The limits of GATEWAY_RESTART. Each of 9,000 gateways needs a handshake with a quorum. The worst window has a p99 of 24 s. */
+    /** The limits of GATEWAY_RESTART. Each of 9,000 gateways needs a handshake with a quorum. The worst window has a p99 of 21 s. */
     @Test
     @ExpectedToFail
     void meetsTheLatencyTargetDuringTheHistoryChecksOfAllGateways() {

@@ -79,8 +79,7 @@ final class ModelGateway implements GatewayPorts {
     void submitInstruction() {
         try {
             boolean isAssigned =
-                    cluster.scenario.incident() == ModelScenario.Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK
-                            && getMillis() > ModelScenario.ONSET_MILLIS;
+                    cluster.scenario.incident() == ModelScenario.Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK;
             nextSequence =
                     (isAssigned ? gateway.submit(PAYLOAD) : gateway.submit(nextSequence, PAYLOAD)).sequence() + 1;
             submissionMillis.put(nextSequence - 1, getMillis());

@@ -121,7 +121,7 @@ record ModelScenario(
         /** Gateways and such validators start at the same moment. */
         COLD_START_WITH_WARM_UP,
         GATEWAY_RESTART,
-        /** As GATEWAY_RESTART, and the gateways then assign the sequence numbers, so each first asks a quorum. */
+        /** As GATEWAY_RESTART, and the gateways assign the sequence numbers, so each asks a quorum after both of its starts. */
         GATEWAY_RESTART_WITH_HISTORY_CHECK,
         /** Ten slow gateways add 125% of the load for 20 s, in files. */
         FILES,

@@ -165,6 +165,20 @@ class EntryReaderTest {
         }
     }
 
+    @Test
+    void reportsAPrunedPositionAlthoughTwoValidatorsLag() throws IOException {
+        try (FakeCluster largeCluster = new FakeCluster(7, 1)) {
+            largeCluster.getValidators().subList(5, 7).forEach(validator -> validator.setBehavior(Behavior.CUT_OFF));
+            FakeCluster.assertAllFinal(FakeCluster.submitPayloads(largeCluster.openGateway(0), 0, 1));
+            largeCluster.getValidators().subList(0, 5).forEach(validator -> validator.setFirstRetainedPosition(1));
+
+            try (EntryReader reader =
+                    EntryReader.open(largeCluster.getContext(), largeCluster.getReaderCredentials(), 0)) {
+                assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+            }
+        }
+    }
+
     /** A validator with a new disk knows no enrolled key until it has caught up. */
     @Test
     void keepsWaitingWhileValidatorsLoseTheirRegistriesInTurn() {

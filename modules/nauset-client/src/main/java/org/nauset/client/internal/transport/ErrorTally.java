@@ -56,6 +56,18 @@ public final class ErrorTally {
         failures.put(validatorIndex, new Failure(error, nowMillis));
     }
 
+    /** Once a quorum has answered PRUNED, a validator fails by showing that it lags, or by a stream that delivers nothing. */
+    public void recordMissingData(int validatorIndex, boolean isLagging) {
+        if (hasPrunedQuorum()
+                && !hasPrunedAnswer(validatorIndex)
+                && (isLagging || silenceMillis.applyAsLong(validatorIndex) >= ANSWER_TIMEOUT_MILLIS)) {
+            addError(
+                    validatorIndex,
+                    new ClientException(
+                            ErrorCode.UNAVAILABLE, "validatorIndex=" + validatorIndex + " delivers nothing"));
+        }
+    }
+
     /** The validator has served a request. */
     public void removeError(int validatorIndex) {
         failures.remove(validatorIndex);

@@ -233,7 +233,7 @@ public final class ReaderDriver implements AutoCloseable {
             ValidatorStatus status = ClientException.joinCall(reply);
             errors.recordAuthentication(getValidatorIndex(linkIndex));
             if (status.getCheckpoint().isEmpty()) {
-                selector.handleStatus(linkIndex, 0, getNowMillis());
+                handleStatus(linkIndex, 0);
             } else {
                 verifyStatus(linkIndex, ApiMessages.decodeCheckpoint(status.getCheckpoint()));
             }
@@ -258,11 +258,17 @@ public final class ReaderDriver implements AutoCloseable {
                     advanceMillis = newestHeader == null ? advanceMillis : getNowMillis();
                     newestHeader = checkpoint.header();
                 }
-                selector.handleStatus(linkIndex, endPosition, getNowMillis());
+                handleStatus(linkIndex, endPosition);
             } else {
                 handleInvalidReply(linkIndex, new MalformedException("the status has a forged checkpoint"));
             }
         });
+    }
+
+    private void handleStatus(int linkIndex, long endPosition) {
+        selector.handleStatus(linkIndex, endPosition, getNowMillis());
+        errors.recordMissingData(getValidatorIndex(linkIndex), endPosition <= selector.getReceivedPosition());
+        reportConclusion(errors.findPrunedError());
     }
 
     private boolean isNewest(BlockHeader header) {
@@ -301,7 +307,10 @@ public final class ReaderDriver implements AutoCloseable {
                 errors.removeError(index);
             }
         });
-        ClientException conclusive = pinnedIndex != null && isConclusiveIfPinned ? error : errors.findConclusiveError();
+        reportConclusion(pinnedIndex != null && isConclusiveIfPinned ? error : errors.findConclusiveError());
+    }
+
+    private void reportConclusion(@Nullable ClientException conclusive) {
         if (conclusive != null) {
             conclusiveError.set(conclusive);
             errors.clear();

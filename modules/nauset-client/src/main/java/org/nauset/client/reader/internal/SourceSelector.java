@@ -189,6 +189,11 @@ final class SourceSelector {
         buffer.recordConsumption(header);
     }
 
+    /** The lowest position that no stream has supplied. */
+    long getReceivedPosition() {
+        return buffer.getReceivedPosition();
+    }
+
     /** Whether a responsive source has supplied every entry that is known to be final. */
     boolean isUpToDate() {
         return buffer.getReceivedPosition() >= meter.getCertifiedPosition()

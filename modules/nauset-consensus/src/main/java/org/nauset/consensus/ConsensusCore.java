@@ -377,6 +377,7 @@ public final class ConsensusCore implements EpochCore {
         return !ports.store().isFull()
                 && !verification.isBacklogged()
                 && !chain.isBacklogged()
+                && graph.getQuorumRound() < graph.getCeiling()
                 && reachedHeight
                         <= chain.getCertifiedHeight()
                                 + Math.max(
@@ -391,6 +392,7 @@ public final class ConsensusCore implements EpochCore {
     }
 
     private void decideBatches() {
+        beacon.prefetchValues(chain.getDecidedHeight());
         while (chain.canAddBatch()) {
             List<BatchUnit> batch = orderer.pollBatch();
             if (batch == null) {

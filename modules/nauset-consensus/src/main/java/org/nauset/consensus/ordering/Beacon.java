@@ -1,6 +1,8 @@
 package org.nauset.consensus.ordering;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +15,18 @@ import org.nauset.protocol.unit.UnitHeader;
 
 /** The common random value of each round: the threshold signature over the round number, from the shares in units. */
 public final class Beacon {
+    /** Values are computed this far above a round that the orderer needs. It needs none while blocks are downloaded. */
+    private static final int PREFETCH_ROUND_COUNT = 8;
+
     private final SigningContext context;
     private final ShareCombiner combiner;
     private final NavigableMap<Long, ShareCombiner.Collector> collectors = new TreeMap<>();
     private final NavigableMap<Long, Bytes> values = new TreeMap<>();
+    /** By round above highestNeededRound. Combining them all would queue useless work before that of a catch-up. */
+    private final NavigableMap<Long, List<UnitHeader>> deferredHeaders = new TreeMap<>();
+
     private long lowestRound;
+    private long highestNeededRound;
 
     public Beacon(ClusterContext cluster, TaskRunner tasks, BitSet shareOffenders) {
         context = cluster.getEpochSigningContext();
@@ -26,7 +35,11 @@ public final class Beacon {
 
     /** Takes the share of an admitted unit. */
     public void addShare(UnitHeader header) {
-        if (header.round() >= lowestRound) {
+        if (header.round() >= Math.max(lowestRound, highestNeededRound + 1)) {
+            deferredHeaders
+                    .computeIfAbsent(header.round(), _ -> new ArrayList<>())
+                    .add(header);
+        } else if (header.round() >= lowestRound) {
             collectors
                     .computeIfAbsent(header.round(), this::createCollector)
                     .addShare(header.creator(), header.beaconShare());
@@ -34,7 +47,16 @@ public final class Beacon {
     }
 
     public @Nullable Bytes findValue(long round) {
+        prefetchValues(round);
         return values.get(round);
+    }
+
+    /** Starts to compute the values up to a few rounds above round. */
+    public void prefetchValues(long round) {
+        highestNeededRound = Math.max(highestNeededRound, round + PREFETCH_ROUND_COUNT);
+        while (!deferredHeaders.isEmpty() && deferredHeaders.firstKey() <= highestNeededRound) {
+            deferredHeaders.pollFirstEntry().getValue().forEach(this::addShare);
+        }
     }
 
     /** Forgets the rounds that no head above decidedHeight uses. */
@@ -42,6 +64,7 @@ public final class Beacon {
         lowestRound = decidedHeight + 3;
         collectors.headMap(lowestRound).clear();
         values.headMap(lowestRound).clear();
+        deferredHeaders.headMap(lowestRound).clear();
     }
 
     private ShareCombiner.Collector createCollector(long round) {

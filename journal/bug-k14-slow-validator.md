@@ -1,0 +1,27 @@
+# K14: a validator that is short of CPU stayed hundreds of blocks behind
+
+**Found by** a developer (a model) on 150 hosts; see [fault onset](fault-onset-on-hosts.md). When a quorum needed such a validator, ordering paused for 7 to 9 s.
+
+**On this machine,** one of four validators was stopped for most of every 200 ms, and after 40 s another was killed. The load average was about 90 on 32 cores. One run each, before the fix:
+
+| Share of the time that it ran | Instructions/s | Lag in blocks | Pause |
+|---|---|---|---|
+| 10% | 2,000 | 4 to 12 | 1.3 s |
+| 3% | 5,000 | 20 to 135 | 3.6 s |
+
+**One cause** showed in the simulator, with a validator that runs one task per 100 ms. It combined the beacon of every admitted round, also while it was downloading and would
+skip those rounds. That queue grew without a bound, and the checks of downloaded blocks waited behind it. Whether this was the cause on the hosts is unknown.
+
+**Fix.** A beacon is combined only up to eight rounds above one that the orderer needs. The same run showed that a validator at its ceiling signed one unit above it, which it no longer does.
+
+| Beacons | Lag after 30 s | Pause |
+|---|---|---|
+| All | 301 blocks | Over 30 s |
+| On demand | About 50 blocks | 17 s |
+
+**What stays open.** Such a validator must still work off a lag of up to about one snapshot interval with the CPU that it has, and then sets the pace. It counts among the f.
+
+**Tests.** `SlowValidatorTest.lagStaysBelowTwoSnapshotIntervalsAndOrderingResumes` has the second row, and the first row violates both of its limits.
+`orderingPausesForUnderThreeSeconds` is an expected failure.
+
+**Cost.** After a download, the first decision waits for one beacon.

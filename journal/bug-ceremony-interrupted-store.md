@@ -13,7 +13,6 @@ the store and writes the signing record unless it has one.
 
 **Rejected.** The first fix initialized `data.tmp/` and renamed it, which cannot work on a mount point.
 
-**Test.** `CeremonyTest.repeatedInstallationCompletesAnInterruptedStore`, which failed without the fix, and
-`installationInitializesAnEmptyMountPoint`.
+**Test.** `CeremonyTest.repeatedInstallationCompletesAnInterruptedStore`and `installationInitializesAnEmptyMountPoint`. Both failed without the fix, and both reproductions pass.
 
 **Cost.** None.

@@ -19,6 +19,6 @@ with `gc_depth` = 100 and a delay of 3.5 s.
 
 **Endless requeueing.** The late validator drops an envelope that another has made final, but it queued a revoked gateway's envelopes and
 registrations that were in effect for ever. They now get that outcome when their unit expires
-(`validatorWhoseUnitsAreAlwaysLateEndsTheEnvelopesThatCannotBecomeFinal`), and `progress_outcomes` has no exemption. An envelope that can
+(`validatorWhoseUnitsAreAlwaysLateEndsTheEnvelopesThatCannotBecomeFinal`, which failed without that), and `progress_outcomes` has no exemption. An envelope that can
 still become final is queued again without a limit. A first version gave up after three attempts, which broke the promise to a validator
 whose output is blocked for longer.

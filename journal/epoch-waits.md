@@ -24,3 +24,26 @@ epoch's last height.
 | Erasure of old shares | A checkpoint above H, or the retirement | |
 | Retirement | Block H; or f' + 1 claims above H and 20 s without a block. **Unbounded** if a further change has disconnected the validator | |
 | A retired validator's 200 | f' + 1 claims above H, and f' + 1 holders of each block. **Unbounded** if peers keep less history; the answer names the heights | Claim falsely, which f' + 1 outweighs |
+
+## Why no seed had found the stops
+
+The fault budget counted a member with a lost signing record in every proposal, so members never approved such a change. Retired validators
+ran for ever, and key directories never filled. `BoundaryFaults` and `ChangeSchedule` now do all three.
+
+| Planted bug | Seeds from 1 on |
+|---|---|
+| `no-key-directory-retry` | 3 of 430 fail |
+| `ready-while-unconfirmed` | 3 of 621 fail. None of over 3,500 did until absent members were wiped on purpose, and the next proposal named others absent more often |
+| `retire-before-ordering` | None of 3,000 fails. Every remaining old member must be down at the boundary or stop for good after it, so it names a scripted test |
+
+## A raised `max_unit_bytes`
+
+A reviewer (a model) suspected that a validator which missed such a change drops its links on the first large unit. On real processes, one with a limit of
+70,000 bytes returned to a cluster whose units averaged 830 kB. It entered the new epoch 8 s after its start, and logged no oversized frame. A link skips
+such frames once one frame has shown the peer's later epoch. By reading, a large unit that precedes the first status closes that one connection, which is
+dialed again.
+
+## A mistyped index in `peer_addresses`
+
+The index cannot be refused: an operator may set a newcomer's address before the change, and a validator without its proofs knows only the genesis
+members. The start logs a warning for each index that is no current member.

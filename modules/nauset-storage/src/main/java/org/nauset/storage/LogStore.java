@@ -88,6 +88,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
 
     private long savedSnapshotHeight;
     private volatile long durableSnapshotHeight;
+    private long retentionLimit = Long.MAX_VALUE;
     private long maintenanceMillis = Long.MIN_VALUE;
 
     private LogStore(Disk disk, StoreSettings settings, StoreTasks tasks, Closeable lock) throws IOException {
@@ -272,8 +273,17 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         if (replayWindow.getStartLocation() != state.replayLocation()) {
             appendState();
         }
+        boolean isLimited = retentionLimit < replicatedHeight && !isNearlyFull();
         history.setRetentionLimits(
-                Locations.getSegment(state.replayLocation()), Math.min(durableSnapshotHeight, replicatedHeight));
+                Locations.getSegment(state.replayLocation()),
+                Math.min(
+                        Math.min(durableSnapshotHeight, replicatedHeight),
+                        isLimited ? retentionLimit : Long.MAX_VALUE));
+    }
+
+    @Override
+    public void limitRetention(long height) {
+        retentionLimit = height;
     }
 
     @Override

@@ -107,6 +107,15 @@ public record ClusterView(
         return collected;
     }
 
+    /** False for a statement that only liars may report: its approvals stay valid after a cancellation or a start. */
+    boolean isPending(Digest statementDigest) {
+        return statuses.values().stream()
+                        .filter(status -> status.pendingApprovals().stream()
+                                .anyMatch(pending -> pending.statementDigest().equals(statementDigest)))
+                        .count()
+                > getCommittee().getFaultBound();
+    }
+
     /** Stops at the first invalid approval, which proves the validator faulty. */
     private void addValidApprovals(ChangeStatus status, Map<Digest, Signatures> collected) {
         for (ChangeStatus.PendingApprovals pending : status.pendingApprovals()) {

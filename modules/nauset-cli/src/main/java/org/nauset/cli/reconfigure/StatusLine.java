@@ -93,6 +93,7 @@ record StatusLine(
                 view.state().dealings().size(),
                 committee.getQuorumSize(),
                 view.collectApprovals().entrySet().stream()
+                        .filter(entry -> view.isPending(entry.getKey()))
                         .map(entry -> ApprovalLine.create(view, entry.getKey(), entry.getValue()))
                         .toList(),
                 selectNames(allNames, view.findSuspectedMembers()),

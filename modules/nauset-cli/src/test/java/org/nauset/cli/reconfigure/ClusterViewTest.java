@@ -53,6 +53,25 @@ class ClusterViewTest {
                 .isEqualTo(Map.of(digest, cancel.signatures()));
     }
 
+    @Test
+    void showsNoApprovalsThatOnlyTheFaultBoundReports() {
+        ControlRecord cancel = SampleChange.signRecord(new CancelRecord(0, Signatures.NONE), 5);
+        ChangeStatus holder = createStatus(
+                1, new ChangeStatus.PendingApprovals(cancel.computeStatementDigest(), cancel.signatures()));
+        Map<Integer, ChangeStatus> reports = new HashMap<>(Map.of(0, holder, 1, holder, 2, createStatus(1)));
+        assertThat(StatusLine.create(ClusterView.findAgreement(epochs, reports, Map.of())
+                                .orElseThrow())
+                        .pendingApprovals())
+                .isEmpty();
+
+        reports.put(3, holder);
+
+        assertThat(StatusLine.create(ClusterView.findAgreement(epochs, reports, Map.of())
+                                .orElseThrow())
+                        .pendingApprovals())
+                .hasSize(1);
+    }
+
     /** Seven members, so three reports would confirm a blocking one. Dealers 0 to 3 are ordered, and 6 gives no answer. */
     @Test
     void namesTheValidatorsThatFewerThanTheFaultBoundWaitFor() {

@@ -10,6 +10,7 @@ import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CorePorts;
@@ -42,6 +43,7 @@ final class EpochSession implements TaskRunner {
     private final Epoch epoch;
     private final CoreDecorator decorator;
     private final OtherEpochSources otherSources;
+    private final RetentionLimit retentionLimit;
     private @Nullable ChangeState syncedChange;
     private boolean isErasureRequested;
     private boolean isStopped;
@@ -68,6 +70,7 @@ final class EpochSession implements TaskRunner {
         CoreSettings settings = context.createSettings(epoch.committee());
         CorePorts corePorts = context.createCorePorts(epoch.committee(), this);
         otherSources = new OtherEpochSources(context, this, cluster);
+        retentionLimit = new RetentionLimit(context.ownMemberIndex());
         SigningState signing = new SigningState(ports.store());
         if (earlierChain == null) {
             signing.enterEpoch(epoch, context.proofs().getChain());
@@ -137,6 +140,9 @@ final class EpochSession implements TaskRunner {
 
     void handleMessage(int memberIndex, VerifiedMessage message) {
         otherSources.handleMessage(memberIndex, message.getMessage());
+        if (message.getMessage() instanceof PeerStatus status) {
+            retentionLimit.recordStatus(memberIndex, status);
+        }
         int peerIndex = findPeerIndex(memberIndex);
         if (peerIndex >= 0 && !isStopped) {
             decorator.observeMessage(peerIndex, message);
@@ -146,6 +152,7 @@ final class EpochSession implements TaskRunner {
 
     /** Returns when to call it again. */
     long runStep() {
+        context.ports().store().limitRetention(retentionLimit.computeHeight(getCertifiedChange()));
         long deadlineMillis = Math.min(core.runStep(), otherSources.runStep());
         BlockChain chain = core.getChain();
         ChangeState change = getCertifiedChange();

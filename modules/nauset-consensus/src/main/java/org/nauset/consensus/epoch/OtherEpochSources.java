@@ -24,6 +24,9 @@ final class OtherEpochSources {
     /** A removed validator that has received no block for this long retires without the remaining ones. */
     private static final long RETIREMENT_TIMEOUT_MILLIS = 20_000;
 
+    /** After this long, departed members are asked for blocks that members claim too, because a liar can supply them slowly. */
+    private static final long BACKFILL_TIMEOUT_MILLIS = 40_000;
+
     private final RunnerContext context;
     private final EpochSession session;
     private final ClusterContext cluster;
@@ -32,11 +35,15 @@ final class OtherEpochSources {
     /** When the session's epoch was last the newest known one. */
     private long currentMillis;
 
+    /** When backfill last expected no block from a member. */
+    private long completeMillis;
+
     OtherEpochSources(RunnerContext context, EpochSession session, ClusterContext cluster) {
         this.context = context;
         this.session = session;
         this.cluster = cluster;
         currentMillis = context.ports().clock().getMonotonicMillis();
+        completeMillis = currentMillis;
     }
 
     void handleMessage(int memberIndex, PeerMessage message) {
@@ -59,10 +66,13 @@ final class OtherEpochSources {
         }
         currentMillis = nowMillis;
         BackfillStatus backfill = session.core.getBackfillStatus();
-        return newestEpoch > 0
-                        && !session.isRetired()
-                        && backfill.missingHeights().isEmpty()
-                        && !backfill.unobtainableHeights().isEmpty()
+        if (backfill.missingHeights().isEmpty()) {
+            completeMillis = nowMillis;
+        }
+        boolean needsDepartedMembers = backfill.missingHeights().isEmpty()
+                ? !backfill.unobtainableHeights().isEmpty()
+                : nowMillis >= completeMillis + BACKFILL_TIMEOUT_MILLIS;
+        return newestEpoch > 0 && !session.isRetired() && needsDepartedMembers
                 ? getSync(newestEpoch - 1).downloadHistory()
                 : Long.MAX_VALUE;
     }

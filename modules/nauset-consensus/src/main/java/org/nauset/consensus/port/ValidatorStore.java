@@ -83,6 +83,9 @@ public interface ValidatorStore {
      */
     void setFloor(long floorRound, long replicatedHeight);
 
+    /** From the next {@link #setFloor} on, retention also keeps every block above height, unless the disk is nearly full. */
+    void limitRetention(long height);
+
     /** Runs onDurable on the consensus thread, never within this call, when all earlier writes are durable. */
     void requestSync(Runnable onDurable);
 

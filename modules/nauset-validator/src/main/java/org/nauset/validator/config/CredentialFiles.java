@@ -1,6 +1,7 @@
 package org.nauset.validator.config;
 
 import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -103,13 +104,22 @@ record CredentialFiles(
 
     private static Path getKeyPath(ConfigFile config, String key, String defaultPath, Path dataDirectory) {
         Path path = config.getPath(key, defaultPath).normalize();
-        if (path.startsWith(dataDirectory)) {
+        if (path.startsWith(dataDirectory) || resolveLinks(path).startsWith(resolveLinks(dataDirectory))) {
             throw config.createError(
                     key,
                     "has path=%s; expected a path outside data_directory=%s, which recovery may require you to delete"
                             .formatted(path, dataDirectory));
         }
         return path;
+    }
+
+    /** Resolves the symbolic links in the part of path that exists. */
+    private static Path resolveLinks(Path path) {
+        try {
+            return path.toFile().getCanonicalFile().toPath();
+        } catch (IOException exception) {
+            throw new ConfigException(path, exception);
+        }
     }
 
     private SharePair loadShares(Genesis genesis, int validatorIndex) {

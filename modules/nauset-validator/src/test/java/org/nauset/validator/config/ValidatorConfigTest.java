@@ -174,6 +174,16 @@ class ValidatorConfigTest {
                 .isEqualTo(publicKey);
     }
 
+    @Test
+    void refusesAKeyDirectoryThatALinkPutsIntoTheDataDirectory() throws IOException {
+        Path file = TestConfigFiles.writeValidator(directory, CLUSTER, 1, "");
+        Files.createSymbolicLink(
+                directory.resolve("keys/epochs"), Files.createDirectories(directory.resolve("data/epochs")));
+
+        assertThatThrownBy(() -> ValidatorConfig.read(file))
+                .hasMessageContainingAll("epoch_key_directory", "outside data_directory");
+    }
+
     static List<String> listSecretNames() {
         return List.of("epoch-1-attempt-1-shares", "epoch-1-attempt-1-seed", "validator-" + "ab".repeat(32));
     }

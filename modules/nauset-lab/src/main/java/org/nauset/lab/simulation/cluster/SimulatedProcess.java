@@ -161,7 +161,8 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 .getDisk()
                 .openStore(
                         loop, callback -> consensusThread.execute(() -> runInput(callback)), validator::handleFailure);
-        SecretStore secretStore = new ObservedSecretStore(validator.getSecretStore(), cluster::reportChangeStep);
+        SecretStore secretStore = new ObservedSecretStore(
+                validator.getSecretStore(), validator::isKeyDirectoryWritable, cluster::reportChangeStep);
         RunnerPorts ports = new RunnerPorts(
                 this,
                 this,

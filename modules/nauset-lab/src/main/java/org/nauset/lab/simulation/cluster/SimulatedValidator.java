@@ -53,6 +53,8 @@ public final class SimulatedValidator {
     private boolean hasStaleDisk;
     private boolean isUnconfirmed;
     private boolean hasLostSecrets;
+    private boolean isDecommissioned;
+    private int keyDirectoryOutageCount;
 
     SimulatedValidator(SimulatedCluster cluster, int index, ValidatorOptions options) {
         this.cluster = cluster;
@@ -102,7 +104,7 @@ public final class SimulatedValidator {
 
     /** True if the validator must be active and up to date once the faults have ended. */
     public boolean isExpectedToProgress() {
-        return isHonest() && !isStoppedPermanently && !hasLostSecrets;
+        return isCorrect() && !isDecommissioned;
     }
 
     /** True from a wipe or a rollback until the validator signs a unit again. */
@@ -112,7 +114,12 @@ public final class SimulatedValidator {
 
     /** True if the validator counts among the f faulty ones. */
     public boolean isFaulty() {
-        return !isExpectedToProgress() || isUnconfirmed || disk.isCorrupted();
+        return isUnconfirmed || isFaultyDespiteRecovery();
+    }
+
+    /** True if the validator would be faulty even with a confirmed signing record. */
+    public boolean isFaultyDespiteRecovery() {
+        return !isCorrect() || disk.isCorrupted();
     }
 
     public void setWallOffsetMillis(long wallOffsetMillis) {
@@ -145,6 +152,18 @@ public final class SimulatedValidator {
         context.recordEvent("permanent_stops", index);
         isStoppedPermanently = true;
         beginOutage();
+    }
+
+    /** Stops a retired validator for good. That is no fault, because it has reported that the cluster does not need it. */
+    public void decommissionValidator() {
+        context.recordEvent("decommissions", index);
+        isDecommissioned = true;
+        beginOutage();
+    }
+
+    /** The process cannot change its key directory while the sum of all changes is positive. */
+    public void changeKeyDirectoryOutageCount(int change) {
+        keyDirectoryOutageCount += change;
     }
 
     /** The process is frozen, with its connections open, while the sum of all changes is positive. */
@@ -207,6 +226,10 @@ public final class SimulatedValidator {
         if (process != null && pauseCount == 0) {
             process.submitApprovals(record);
         }
+    }
+
+    boolean isKeyDirectoryWritable() {
+        return keyDirectoryOutageCount == 0;
     }
 
     EpochSecrets createSecrets(SecretStore store) {
@@ -276,5 +299,9 @@ public final class SimulatedValidator {
             disk.losePower();
         }
         context.scheduler().scheduleAfter(context.random().drawLogUniform(20_000, 1_000_000), this::endOutage);
+    }
+
+    private boolean isCorrect() {
+        return isHonest() && !isStoppedPermanently && !hasLostSecrets;
     }
 }

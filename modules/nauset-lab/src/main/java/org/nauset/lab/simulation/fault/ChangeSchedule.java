@@ -120,7 +120,9 @@ public final class ChangeSchedule {
         }
         for (int count = random.drawBoolean(0.15) ? 2 : 1; count > 0; count--) {
             Proposal proposal = drawProposal();
-            if (proposal != null && period.isWithinFaultBound(proposal.committee(), _ -> false)) {
+            // Members cannot see a lost signing record, so the change itself must wait for its recovery.
+            if (proposal != null
+                    && period.isWithinFaultBound(proposal.committee(), SimulatedValidator::isFaultyDespiteRecovery)) {
                 context.traceEvent(() -> "members approve keepsShares=" + proposal.keepsShares() + " members="
                         + proposal.committee().members().stream()
                                 .map(member -> member.memberIndex() + (member.isAbsent() ? " absent" : ""))
@@ -144,13 +146,15 @@ public final class ChangeSchedule {
                                 cluster.getValidators().size() + 1))
                 .forEach(index -> builder.putMember(consortium.createMember(index)));
         double removalProbability = random.drawElement(List.of(0.0, 0.2, 0.4));
+        // The next quorum then often needs a member that is being reinstated.
+        double absenceProbability = current.getAbsentCount() > 0 ? 0.3 : 0.12;
         List<Integer> absentMembers = new ArrayList<>();
         for (Member member : current.members()) {
             SimulatedValidator validator = getValidator(member);
             if (random.drawBoolean(removalProbability)) {
                 builder.removeMember(member.memberIndex());
             } else if (validator.isExpectedToProgress()
-                    ? random.drawBoolean(0.08)
+                    ? random.drawBoolean(member.isAbsent() ? 0.08 : absenceProbability)
                     : excludesFaultyMembers || random.nextBoolean()) {
                 absentMembers.add(member.memberIndex());
             } else if (validator.isHonest() && random.drawBoolean(0.15)) {

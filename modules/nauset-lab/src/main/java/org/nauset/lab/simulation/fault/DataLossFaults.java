@@ -22,14 +22,16 @@ final class DataLossFaults {
         this.period = period;
     }
 
+    void injectWipe(SimulatedValidator validator) {
+        if (canLoseData(validator)) {
+            replaceDisk(validator, "wipes", validator.getDisk()::wipeDisk);
+        }
+    }
+
     /** Half of the wipes follow a new unit at once, while few peers hold it. */
     void injectWipe() {
         SimulatedValidator validator = drawValidator();
-        Runnable wipe = () -> {
-            if (canLoseData(validator)) {
-                replaceDisk(validator, "wipes", validator.getDisk()::wipeDisk);
-            }
-        };
+        Runnable wipe = () -> injectWipe(validator);
         if (context.random().nextBoolean()) {
             wipe.run();
         } else {

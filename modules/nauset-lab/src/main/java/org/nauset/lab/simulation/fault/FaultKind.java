@@ -18,6 +18,7 @@ enum FaultKind {
     ARCHIVE_OUTAGE,
     READ_ERRORS,
     DISK_FULL,
+    KEY_DIRECTORY_FULL,
     SLOW_DISK,
     CLOCK_SKEW,
     PARTITION,

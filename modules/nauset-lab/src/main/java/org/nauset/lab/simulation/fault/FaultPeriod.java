@@ -64,13 +64,14 @@ final class FaultPeriod {
         return cluster.getLedger()
                 .getChanges()
                 .streamCommittees()
-                .allMatch(committee -> isWithinFaultBound(committee, validator::equals));
+                .allMatch(committee ->
+                        isWithinFaultBound(committee, other -> other.isFaulty() || other.equals(validator)));
     }
 
-    boolean isWithinFaultBound(Committee committee, Predicate<SimulatedValidator> becomesFaulty) {
+    boolean isWithinFaultBound(Committee committee, Predicate<SimulatedValidator> isFaulty) {
         return committee.listRecipients().stream()
                         .map(member -> cluster.getValidators().get(member.memberIndex()))
-                        .filter(becomesFaulty.or(SimulatedValidator::isFaulty).negate())
+                        .filter(isFaulty.negate())
                         .count()
                 >= committee.getQuorumSize();
     }

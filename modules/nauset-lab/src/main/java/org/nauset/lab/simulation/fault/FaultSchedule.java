@@ -13,6 +13,7 @@ public final class FaultSchedule {
     private final DataLossFaults dataLossFaults;
     private final HistoryFaults historyFaults;
     private final NetworkFaults networkFaults;
+    private final BoundaryFaults boundaryFaults;
     private final List<FaultKind> enabledKinds;
     private final long meanGapMicros;
 
@@ -23,6 +24,7 @@ public final class FaultSchedule {
         dataLossFaults = new DataLossFaults(cluster, period);
         historyFaults = new HistoryFaults(cluster, period);
         networkFaults = new NetworkFaults(cluster, period);
+        boundaryFaults = new BoundaryFaults(cluster, period, dataLossFaults);
         List<FaultKind> kinds = List.of(FaultKind.values());
         enabledKinds = context.random().drawSample(kinds, context.random().drawOneOf(1, 2, 3, 4, 6, 9, kinds.size()));
         meanGapMicros = durationMicros / context.random().drawLogUniform(2, 40);
@@ -32,6 +34,7 @@ public final class FaultSchedule {
     public static void scheduleFaults(SimulatedCluster cluster, long durationMicros) {
         FaultSchedule schedule = new FaultSchedule(cluster, durationMicros);
         schedule.scheduleNextFault();
+        schedule.boundaryFaults.startOperators();
         SimulationContext context = cluster.getContext();
         if (context.random().drawBoolean(0.45)) {
             LyingFaults.assignLies(cluster, durationMicros);
@@ -77,6 +80,7 @@ public final class FaultSchedule {
             case ARCHIVE_OUTAGE -> historyFaults.injectArchiveOutages();
             case READ_ERRORS -> historyFaults.injectReadErrors();
             case DISK_FULL -> machineFaults.injectFullDisks();
+            case KEY_DIRECTORY_FULL -> boundaryFaults.injectFullKeyDirectories();
             case SLOW_DISK -> machineFaults.injectSlowDisks();
             case CLOCK_SKEW -> machineFaults.injectClockSkew();
             case PARTITION -> networkFaults.injectPartition();

@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.RecoveryReply;
@@ -104,6 +106,30 @@ class EpochBoundaryTest {
                 "the permission", () -> cluster.getStatus(0).maintenance().wipeObstacle() == null);
     }
 
+    @Test
+    void retentionKeepsTheBlocksThatReadyNewcomersLack() {
+        startCluster(script -> {
+            script.spareCount = 2;
+            usePruning(script);
+        });
+        ControlRecord start = proposeReplacementOfTwoMembers();
+        // The last signature, that of validator 3, arrives long after the newcomers have signed.
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 3 && isReadySignature(delivery));
+        cluster.delayDeliveries(delivery -> delivery.sender() == 3 && isReadySignature(delivery) ? 25_000 : 0);
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+        cluster.runFor(2000);
+        List.of(4, 5).forEach(cluster::stopValidator);
+        cluster.runFor(20_000);
+        assertThat(cluster.getProcess(2).getArchive().getFirstRetainedHeight()).isGreaterThan(1);
+        changes.completeChange(start);
+        cluster.waitUntil("epoch=1", () -> changes.getEpoch(2) == 1);
+
+        List.of(0, 1, 3).forEach(cluster::stopValidator);
+        List.of(4, 5).forEach(cluster::startValidator);
+
+        changes.waitForVoters(2, 4, 5);
+    }
+
     /** No peer supplies a block, so only a snapshot just above the last block ends the epoch at validator 3. */
     @Test
     void validatorThatDecidedBeyondTheLastBlockInstallsItsSnapshot() {
@@ -189,6 +215,28 @@ class EpochBoundaryTest {
             assertThat(cluster.getStatus(4).maintenance().wipeObstacle()).contains("of this log, from height=");
             cluster.stopValidator(4);
         }
+    }
+
+    @Test
+    void retiredValidatorSuppliesTheBlocksThatMembersOnlyClaim() {
+        startCluster(script -> {
+            script.validatorCount = 5;
+            script.snapshotInterval = 10;
+            script.gcDepth = 10;
+        });
+        cluster.waitForIdenticalBlocks(100);
+        changes.changeCommittee(proposal -> proposal.removeMember(4));
+        changes.waitForRole(4, EpochStatus.Role.RETIRED);
+        cluster.dropDeliveries(delivery -> delivery.recipient() != 4
+                && delivery.message() instanceof BlockRequest request
+                && request.firstHeight() <= 100);
+
+        cluster.replaceDisk(0);
+
+        changes.waitForVoters(0);
+        cluster.waitUntil(
+                "the history",
+                () -> cluster.getProcess(0).getArchive().getStoredHeights().containsAll(LongRanges.of(1, 100)));
     }
 
     /** The validator builds the proof itself, or has been down and requests it. */
@@ -284,14 +332,18 @@ class EpochBoundaryTest {
         indexes.forEach(index -> changes.waitForRole(index, EpochStatus.Role.OBSERVING));
     }
 
-    /** Validators 3 and 5 stop after they have signed the ready record, so only 2 and 4 enter the next committee. */
-    private void replaceTwoMembersWhileTwoRecipientsAreDown() {
-        startCluster(script -> script.spareCount = 2);
+    private ControlRecord proposeReplacementOfTwoMembers() {
         List.of(4, 5).forEach(cluster::startValidator);
-        ControlRecord start = changes.submitProposal(proposal -> proposal.removeMember(0)
+        return changes.submitProposal(proposal -> proposal.removeMember(0)
                 .removeMember(1)
                 .putMember(changes.consortium.createMember(4))
                 .putMember(changes.consortium.createMember(5)));
+    }
+
+    /** Validators 3 and 5 stop after they have signed the ready record, so only 2 and 4 enter the next committee. */
+    private void replaceTwoMembersWhileTwoRecipientsAreDown() {
+        startCluster(script -> script.spareCount = 2);
+        ControlRecord start = proposeReplacementOfTwoMembers();
         waitForReadySignatures(2);
         List.of(3, 5).forEach(cluster::stopValidator);
         changes.completeChange(start);
@@ -320,15 +372,17 @@ class EpochBoundaryTest {
     private void waitForReadySignatures(int collectorIndex) {
         BitSet signers = new BitSet();
         cluster.observeDeliveries(delivery -> {
-            if (delivery.recipient() == collectorIndex
-                    && delivery.message() instanceof ResharingMessage message
-                    && message.kind() == ResharingMessage.Kind.READY) {
+            if (delivery.recipient() == collectorIndex && isReadySignature(delivery)) {
                 signers.set(delivery.sender());
             }
         });
         changes.waitForPhase(ChangeState.Phase.PREPARING);
         int peerCount = changes.chain.getChange().getStart().proposal().getReadyThreshold() - 1;
         cluster.waitUntil("the ready signatures", () -> signers.cardinality() == peerCount);
+    }
+
+    private static boolean isReadySignature(Delivery delivery) {
+        return delivery.message() instanceof ResharingMessage message && message.kind() == ResharingMessage.Kind.READY;
     }
 
     private static void usePruning(ClusterScript script) {

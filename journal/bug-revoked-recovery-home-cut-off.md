@@ -1,13 +1,15 @@
-# An idle gateway kept a receipt source that was cut off
+# The replay waited for ever at a cut-off validator
 
-**Found by.** An independent tester (a model) of a record of clients' requests.
+**Found by.** An independent tester (a model) who checked the clients' record against the promises, on real processes.
 
-**Symptom.** A revoked durable gateway stayed in `recovering` while its own validator had no peers.
+**How it showed.** A revoked gateway stayed in `recovering` while its own validator was cut off.
 
-**Cause.** Only a late envelope made the router change its source.
+**Cause.** A `Gateway` leaves its receipt source only when an envelope is late, and the replay had none. Since the fence follows the replay,
+this affected every key.
 
-**Fix.** An idle gateway also streams from a link whose status shows a receipt that it lacks.
+**Fix.** The fence starts after 1 s without a receipt. A revoked key sends one cancellation, which cannot be ordered.
 
-**Test.** `GatewayHistoryTest.learnsOfItsRevocationWhileIdleAlthoughItsValidatorLags`, which failed without the fix.
+**Test.** `DurableGatewayContract.replayLeavesAValidatorThatWithholdsTheReceipts` failed in both cases before the fix. The reproduction
+passes.
 
-**Cost.** A liar can make an idle gateway open one stream per status call.
+**Cost.** None.

@@ -15,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.journal.Database;
@@ -157,19 +159,13 @@ class PostgresGatewayTest extends DurableGatewayContract {
 
     @Test
     void standbyReplacesAnInstanceWhoseServerProcessIsFrozen() throws Exception {
-        openActiveGateway("a").close();
-        try (Database holder = getJournal("a")
-                .opener
-                .openDatabase(cluster.getGatewayCredentials(0).getClientId())) {
-            waitUntil(() -> tryLock(holder));
-            String processId = queryValue(holder, "SELECT pg_backend_pid()");
-            runCommand("bash", "-c", "kill -STOP " + processId);
-            try {
-                payKeys(openActiveGateway("a"), 0, 1);
-            } finally {
-                runCommand("bash", "-c", "kill -CONT " + processId);
-            }
-        }
+        payBesideFrozenServerProcess("SELECT generation FROM nauset_gateway");
+    }
+
+    @Test
+    @ExpectedToFail("no session can take a row lock from a frozen server process")
+    void standbyReplacesAnInstanceWhoseServerProcessFrozeBeforeItsCommit() throws Exception {
+        payBesideFrozenServerProcess("UPDATE nauset_gateway SET generation = 0 RETURNING generation");
     }
 
     @Test
@@ -198,6 +194,30 @@ class PostgresGatewayTest extends DurableGatewayContract {
         waitForPhase(former, Phase.ACTIVE);
         payKeys(former, 0, 3);
         assertOrderedOnce(3);
+    }
+
+    private void payBesideFrozenServerProcess(String lastSql) throws Exception {
+        openActiveGateway("a").close();
+        // A wait for a row lock then shows in the status.
+        executeOnServer("ALTER DATABASE " + databasesByName.get("a") + " SET lock_timeout = '1s'");
+        try (Database holder = getJournal("a")
+                .opener
+                .openDatabase(cluster.getGatewayCredentials(0).getClientId())) {
+            waitUntil(() -> tryLock(holder));
+            String processId = queryValue(holder, "SELECT pg_backend_pid()");
+            holder.getConnection().setAutoCommit(false);
+            queryValue(holder, lastSql);
+            runCommand("bash", "-c", "kill -STOP " + processId);
+            try {
+                startTimeout = Duration.ZERO;
+                DurableGateway standby = openGateway(getJournal("a"), 0);
+                waitUntil(() -> standby.getStatus().phase() == Phase.ACTIVE
+                        || standby.getStatus().detail().contains("lock timeout"));
+                payKeys(standby, 0, 1);
+            } finally {
+                runCommand("bash", "-c", "kill -CONT " + processId);
+            }
+        }
     }
 
     private void createDatabase(String name, String template) throws SQLException {

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 class SqliteGatewayTest extends DurableGatewayContract {
@@ -70,6 +74,36 @@ class SqliteGatewayTest extends DurableGatewayContract {
                         directory.resolve("a.lock").toString())
                 .start();
         assertThat(probe.getInputStream()).hasContent("held");
+    }
+
+    @Test
+    @ExpectedToFail("before protocol version 3, a cancellation's entry cannot name its key")
+    void cancelledKeyOfALostJournalStaysCancelledInProtocolVersion2() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, 1);
+        waitForResult(first.cancel("k0"));
+        endCensorship(first);
+        openActiveGateway("a").close();
+
+        waitForOutcome(openActiveGateway("empty").submit("k0", createPayload(0)));
+        assertOrderedOnce(0);
+    }
+
+    @Test
+    @ExpectedToFail("a pruned entry under a fenced number may be the payment of a lost key")
+    void journalThatWasKilledDuringItsFenceOpensAfterPruning() throws Exception {
+        setBehavior(Behavior.CENSOR);
+        startTimeout = Duration.ZERO;
+        DurableGateway first = openGateway(getJournal("a"), 0);
+        FakeCluster.waitUntil(() -> first.getStatus().gateway() != null);
+        endCensorship(first);
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(0));
+        pruneHistory();
+
+        startTimeout = FakeCluster.TIMEOUT;
+        payKeys(openActiveGateway("a"), 0, 1);
     }
 
     @Test

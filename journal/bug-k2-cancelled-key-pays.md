@@ -1,0 +1,21 @@
+# K2: a cancelled key paid after a journal restore
+
+**Found by.** It was a documented limit; an independent tester (a model) reproduced it on real processes.
+
+**How it showed.** A key got `cancelled`, the journal was restored, and a repeated `PUT` got `final`. An expired key that was repeated
+without its deadline would too.
+
+**Cause.** The entry of a cancellation or expiry names neither the key nor the payload.
+
+**Fix.** From protocol version 3, a cancellation can carry 32 bytes. The gateway puts a hash of the key there. For a key with a deadline, it
+orders such a tag under the preceding number first. A gateway sees only its entries' digests, so each tag is chosen such that its digest
+modulo 3 gives its kind.
+
+**Rejected and failed.** A digest in the expiry's entry would break `isExpiry` in released clients. Sending the tag and the instruction
+together saves a round trip, but a fence could then cancel the tag alone.
+
+**Test.** `StaleJournalContract.cancelledAndExpiredKeysKeepTheirOutcomesAfterALoss` failed without tags. The reproduction passes. Before
+version 3 the order cannot tell, and refusing every new key after a loss is no option:
+`SqliteGatewayTest.cancelledKeyOfALostJournalStaysCancelledInProtocolVersion2` is expected to fail.
+
+**Cost.** Protocol version 3. A key with a deadline takes two entries and two receipt latencies. Whoever can guess a key can find its tag.

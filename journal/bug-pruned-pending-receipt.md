@@ -1,0 +1,17 @@
+# One pruned receipt made an intact journal unusable
+
+**Found by.** An independent tester (a model) of the durable gateway, on real processes.
+
+**How it showed.** The service was stopped with a pending key, the validators pruned its receipt, and every start exited with 1.
+
+**Cause.** `PRUNED` was fatal for the whole journal, and SIGTERM waited for nothing.
+
+**Fix.** After SIGTERM the service waits up to 3 s for its pending rows and its fence. If pending rows account for every missing ordinal,
+the session continues after them, and only those keys get 410. If the missing entries may include fenced numbers, any of them could be a
+lost key's payment, so the service still stops: that needs SIGKILL during a start, and then no start until the pruning
+(`killed-in-recovery-pruned`).
+
+**Test.** `DurableGatewayContract.prunedReceiptCostsOnlyItsOwnKey` and `drainCompletesTheFence` failed without the fixes.
+`SqliteGatewayTest.journalThatWasKilledDuringItsFenceOpensAfterPruning` is expected to fail. The reproduction passes.
+
+**Cost.** A stop, and so a planned takeover, takes up to 3 s longer.

@@ -60,6 +60,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     private final ApiResources resources;
     private final ServiceExecutors executors;
     private final ConnectionTable connections;
+    private final NausetService service;
     private final Server server;
 
     /**
@@ -82,7 +83,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         connections = new ConnectionTable(limits, resources, executors);
         feed = new BlockFeed(context);
         BufferBudget bufferBudget = new BufferBudget(resources);
-        NausetService service = new NausetService(context, feed, executors);
+        service = new NausetService(context, feed, executors);
         ChannelFactory<ServerChannel> channelFactory = new ReflectiveChannelFactory<>(channelType);
         server = NettyServerBuilder.forAddress(listenAddress)
                 .channelFactory(() -> {
@@ -118,6 +119,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     /** Binds the listen address. */
     public void start() throws IOException {
         resources.setLimits(limits, context.getCommittee().getValidatorCount());
+        service.recordStart();
         server.start();
     }
 

@@ -82,6 +82,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
                             feed,
                             gatewayId,
                             checkCounter("sequence", request.getSequence()),
+                            () -> context.getStatus().findStalenessError(),
                             responses)
                     .startQuery();
         } catch (RefusalException refusal) {

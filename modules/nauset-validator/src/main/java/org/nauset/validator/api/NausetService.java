@@ -6,11 +6,13 @@ import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -53,11 +55,18 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     /** One per event loop. */
     private final Map<Executor, VerificationBudget> verificationBudgets = new ConcurrentHashMap<>();
 
+    /** The last round that this validator had signed when it started. */
+    private volatile long startRound;
+
     NausetService(ApiContext context, BlockFeed feed, ServiceExecutors executors) {
         this.context = context;
         this.feed = feed;
         this.executors = executors;
         epochQueries = new EpochQueries(context.epochs());
+    }
+
+    void recordStart() {
+        startRound = context.getStatus().core().lastSignedRound();
     }
 
     @Override
@@ -95,6 +104,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                             feed,
                             responses.getSession().getClientId(),
                             request.getSequence(),
+                            this::findStalenessError,
                             responses)
                     .startQuery();
         }
@@ -104,7 +114,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> observer) {
         CallSession session = CallSession.getCurrent();
         runQuery(session.connection().getCallExecutor(), observer, () -> {
-            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+            RefusalException.throwIfPresent(findStalenessError());
             ClientState gateway = context.clients().getClient(session.getClientId());
             GatewayStatus.Builder status = GatewayStatus.newBuilder()
                     .setLowestOpenSequence(gateway.lowestOpenSequence())
@@ -199,6 +209,19 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     @Override
     public void getReconfiguration(GetReconfigurationRequest request, StreamObserver<ReconfigurationStatus> observer) {
         runQuery(executors.getArchiveExecutor(), observer, epochQueries::getReconfiguration);
+    }
+
+    /**
+     * Gateways rely on a checkpoint's signers to report its entries. A crash loses the decided blocks that were not stored, and
+     * those are below the rounds that the validator had signed.
+     */
+    private @Nullable ApiError findStalenessError() {
+        ServiceStatus status = context.getStatus();
+        ApiError error = status.findStalenessError();
+        return error != null || status.core().decidedHeight() >= startRound
+                ? error
+                : ServiceStatus.createUnavailableError("decidedHeight="
+                        + status.core().decidedHeight() + " after a restart; expected at least " + startRound);
     }
 
     private <T> void runQuery(FairExecutor executor, StreamObserver<T> observer, Query<T> query) {

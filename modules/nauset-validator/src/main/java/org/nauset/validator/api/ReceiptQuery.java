@@ -3,6 +3,8 @@ package org.nauset.validator.api;
 import static org.nauset.validator.api.ReceiptBlock.NO_INDEX;
 
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.EntryLeaf;
@@ -22,6 +24,7 @@ final class ReceiptQuery {
     private final BlockFeed feed;
     private final Digest gatewayId;
     private final long sequence;
+    private final Supplier<@Nullable ApiError> stalenessCheck;
     private final ResponseStream<ReceiptBatch> responses;
     private final ArchiveMiss miss;
     private final CallStep memoryStep;
@@ -33,10 +36,12 @@ final class ReceiptQuery {
             BlockFeed feed,
             Digest gatewayId,
             long sequence,
+            Supplier<@Nullable ApiError> stalenessCheck,
             ResponseStream<ReceiptBatch> responses) {
         this.context = context;
         this.feed = feed;
         this.sequence = sequence;
+        this.stalenessCheck = stalenessCheck;
         this.responses = responses;
         CallSession session = responses.getSession();
         this.gatewayId = gatewayId;
@@ -94,7 +99,7 @@ final class ReceiptQuery {
     }
 
     private void checkSequenceMayBeFinal() throws RefusalException {
-        RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+        RefusalException.throwIfPresent(stalenessCheck.get());
         if (miss.isArchiveComplete() && !context.clients().isSequenceFinal(gatewayId, sequence)) {
             throw new RefusalException(ErrorCode.NOT_FOUND, "sequence=" + sequence + " is not final at this validator");
         }

@@ -223,6 +223,35 @@ final class AccessControlTest {
     }
 
     @Test
+    void restartedValidatorDeniesNoEntryUntilItHasDecidedItsEarlierRounds() throws Exception {
+        try (ApiFixture restarted = new ApiFixture(100, Duration.ofMinutes(1), Duration.ofHours(1), 1)) {
+            NausetStub stub = restarted.connectAs(getGateway(1));
+            GetGatewayStatusRequest statusRequest = GetGatewayStatusRequest.getDefaultInstance();
+            GetReceiptRequest receiptRequest =
+                    GetReceiptRequest.newBuilder().setSequence(7).build();
+            assertThat(startCall(stub::getReceipt, receiptRequest)
+                            .waitForError()
+                            .getCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(startCall(stub::getGatewayStatus, statusRequest)
+                            .waitForError()
+                            .getCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+
+            restarted.appendBlock(1, getGateway(1));
+
+            assertThat(startCall(stub::getReceipt, receiptRequest)
+                            .waitForError()
+                            .getCode())
+                    .isEqualTo(ErrorCode.NOT_FOUND);
+            assertThat(startCall(stub::getGatewayStatus, statusRequest)
+                            .takeResponse()
+                            .getLowestOpenSequence())
+                    .isOne();
+        }
+    }
+
+    @Test
     void cutOffValidatorReportsNoClientAsValid() throws Exception {
         fixture.revokeClient(getGateway(4));
         fixture.millisSinceCheckpoint = 10_001;

@@ -109,6 +109,7 @@ final class ApiFixture implements AutoCloseable {
     volatile CoreStatus.Phase phase = CoreStatus.Phase.ACTIVE;
     volatile long millisSinceCheckpoint;
     volatile long lagBlockCount;
+    private final long undecidedRoundCount;
     volatile boolean isDiskNearlyFull;
     volatile boolean isDiskFull;
     volatile MaintenanceStatus maintenance = MaintenanceStatus.STARTING;
@@ -125,6 +126,12 @@ final class ApiFixture implements AutoCloseable {
     }
 
     ApiFixture(int maxConnectionCount, Duration authenticationTimeout, Duration minIdleTime) {
+        this(maxConnectionCount, authenticationTimeout, minIdleTime, 0);
+    }
+
+    /** @param undecidedRoundCount how far the last signed round is above the decided height */
+    ApiFixture(int maxConnectionCount, Duration authenticationTimeout, Duration minIdleTime, long undecidedRoundCount) {
+        this.undecidedRoundCount = undecidedRoundCount;
         SigningKey validatorKey = Ed25519Keys.createSigningKey(
                 CLUSTER.memberSecrets().getFirst().validatorSeed().toByteArray());
         server = new ApiServer(
@@ -261,7 +268,7 @@ final class ApiFixture implements AutoCloseable {
         long height = ledger.height;
         CoreStatus core = new CoreStatus(
                 phase,
-                height,
+                height + undecidedRoundCount,
                 height,
                 height,
                 height,

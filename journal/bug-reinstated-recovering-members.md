@@ -24,5 +24,5 @@ this design completes it.
 without the fix. The reproduction passes in both variants.
 
 **Cost.** A change waits for an observer's recovery, 5 to 8 s from its start. Validators of the previous release do not answer a
-muted member, so one that has also lost its disk blocks a change until q are upgraded; the status names it. An observer of the
+muted member, so one that has restarted or lost its disk blocks a change until q are upgraded; the status names it. An observer of the
 previous release still signs unconfirmed.

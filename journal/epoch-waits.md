@@ -22,7 +22,7 @@ epoch's last height.
 | Frames of the next epoch | The boundary. Frames beyond the limit are dropped, and the status exchange repeats what is needed | Fill only their own shares |
 | The first unit of an epoch | q' - 1 replies, or none if the previous epoch had them. Every `ready` signer has a confirmed record | |
 | Erasure of old shares | A checkpoint above H, or the retirement | |
-| Retirement | Block H; or f' + 1 claims above H and 20 s without a block. **Unbounded** if a further change has disconnected the validator | |
+| Retirement | Block H; or f' + 1 claims above H and 20 s without a block. If a further change has disconnected the validator, its proofs, which only `epochs.json` can supply | |
 | A retired validator's 200 | f' + 1 claims above H, and f' + 1 holders of each block. **Unbounded** if peers keep less history; the answer names the heights | Claim falsely, which f' + 1 outweighs |
 
 ## Why no seed had found the stops

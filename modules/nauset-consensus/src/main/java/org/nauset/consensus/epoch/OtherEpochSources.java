@@ -11,6 +11,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.sync.OtherEpochSync;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.epoch.EpochChain;
 
 /**
  * Supplies what a session's own committee cannot. A validator that is epochs behind gets a snapshot or blocks from the newest
@@ -77,13 +78,16 @@ final class OtherEpochSources {
                 : Long.MAX_VALUE;
     }
 
-    /** True if the newest epoch has ordered, so that nobody needs this one's votes, and no peer supplies the next block. */
+    /** True if an epoch without this validator has ordered, so that nobody needs this one's votes, and no peer supplies the next block. */
     boolean isEpochEndUnobtainable() {
         long stalledSinceMillis =
                 Math.max(currentMillis, session.core.getChain().getCertifiedMillis());
-        return sync != null
-                && sync.getCommittee().epoch() > session.getNumber()
-                && sync.hasEpochOrdered()
+        EpochChain epochs = context.proofs().getChain();
+        int newestEpoch = epochs.getNewest().getNumber();
+        // A further change disconnects the validator, and its proof shows as much as the peers' claims would.
+        return newestEpoch > session.getNumber()
+                && (epochs.getEpoch(newestEpoch - 1).committee().isRemoved(context.ownMemberIndex())
+                        || (sync != null && sync.getCommittee().epoch() == newestEpoch && sync.hasEpochOrdered()))
                 && context.ports().clock().getMonotonicMillis() >= stalledSinceMillis + RETIREMENT_TIMEOUT_MILLIS;
     }
 

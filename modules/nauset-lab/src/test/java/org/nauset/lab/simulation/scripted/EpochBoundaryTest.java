@@ -218,6 +218,27 @@ class EpochBoundaryTest {
     }
 
     @Test
+    void removedMemberThatPeersRefuseRetiresWithImportedProofs() {
+        startCluster(script -> script.validatorCount = 5);
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(4);
+        cluster.stopValidator(4);
+        changes.changeCommittee(proposal -> proposal.removeMember(4));
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(0, 1, 2, 3);
+        changes.chain
+                .getEpochs()
+                .getProofs()
+                .forEach(proof -> cluster.getValidator(4)
+                        .getSecretStore()
+                        .writeSecret("proof-" + proof.getEpochNumber(), proof.encode()));
+
+        cluster.startValidator(4);
+
+        cluster.waitUntil("the erasure", () -> changes.listSecrets(4).isEmpty());
+    }
+
+    @Test
     void retiredValidatorSuppliesTheBlocksThatMembersOnlyClaim() {
         startCluster(script -> {
             script.validatorCount = 5;

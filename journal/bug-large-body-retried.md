@@ -9,6 +9,7 @@ early was not found out.
 
 **Fix.** The server replies, and then reads the rest of the body, after every refusal.
 
-**Test.** `GatewayProcessTest.checkEncodedBodies` sends 50 MB before it reads.
+**Test.** `GatewayProcessTest.checkEncodedBodies` sends 50 MB before it reads. The manual's client got its 413, and a 401 with a wrong
+token.
 
 **Cost.** The server reads a refused body of any length, without keeping it.

@@ -14,5 +14,6 @@ and those counts. An instance that has seen the tables never creates new ones, w
 **Test.** `StaleJournalContract.incompleteJournalIsNotOpened` and `runningInstanceWaitsForTheWholeRestore` failed without the checks. The
 reproduction passes, also with other OIDs.
 
-**Cost.** Every start and takeover counts the remembered keys. Deleting rows by hand makes a journal unusable. A journal of format 1 has no
-counts, so only its tables and indexes are checked at its migration.
+**Cost.** Every start and takeover counts the remembered keys; with 500,000 on PostgreSQL, three takeovers on a busy machine took 0.5 to 0.9
+s in all. Deleting rows by hand makes a journal unusable. A journal of format 1 has no counts, so only its tables and indexes are checked at
+its migration.

@@ -2,6 +2,9 @@ package org.nauset.cli.gateway;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
 import org.nauset.client.ClientConfig;
@@ -92,13 +95,27 @@ public final class GatewayCommand {
                 ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             BearerToken token = BearerToken.readOrCreate(options.stateDirectory);
+            CompletableFuture<DurableGateway> opened = new CompletableFuture<>();
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> drainGateway(opened), "nauset-drain"));
             try (DurableGateway gateway =
                     DurableGateway.open(context, credentials, GatewaySettings.fromConfig(config), journal)) {
-                Runtime.getRuntime().addShutdownHook(new Thread(() -> gateway.drain(DRAIN_TIMEOUT), "nauset-drain"));
+                opened.complete(gateway);
                 server.startServing(new GatewayHandler(gateway, token));
                 System.err.println("Listening on " + server.getUrl());
                 gateway.waitForTermination().get();
+            } finally {
+                opened.cancel(false);
             }
         }
+    }
+
+    /** A signal during the start waits for that start's fence. */
+    private static void drainGateway(CompletableFuture<DurableGateway> opened) {
+        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        opened.copy()
+                .orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((gateway, failure) -> Optional.ofNullable(gateway))
+                .join()
+                .ifPresent(gateway -> gateway.drain(Duration.ofNanos(deadlineNanos - System.nanoTime())));
     }
 }

@@ -39,6 +39,7 @@ connected honest validators. "Waiting" means that the (f + 1)-th highest claimed
 | A reply's unit must be admitted | Status exchange and fetching bring it, or a checkpoint covers it | Not be counted |
 | Units wait until the forkers are known | At q - 1 statuses; peers answer a status with the proofs that it lacks | Not be counted |
 | Between a claim and its check | After 5 to 8 s; 13 to 16 s after another process's higher claim | Nothing, because claims are signed |
+| A pass that took over 4 s is repeated | At the first one whose q - 1 replies take under 4 s | Nothing |
 | The fence | When the others have completed its round | Nothing |
 
 ## Block

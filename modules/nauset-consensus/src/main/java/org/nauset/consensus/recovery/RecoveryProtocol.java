@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * <p>Two more rules keep a second instance with the same keys from signing beside the first
  * (journal/bug-second-instance-takeover.md). A recovering validator leaves a {@link SigningClaim} with q peers, waits, and
  * repeats its pass, until neither an own unit nor a higher claim has appeared meanwhile. A validator that has not signed for
- * a while asks q - 1 peers first, of which an honest one has that claim.
+ * a while asks q - 1 peers first, of which an honest one has that claim. It then makes a higher claim and waits in the same
+ * way. It keeps its record, because a claim shows no lost unit.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -42,6 +43,10 @@ public final class RecoveryProtocol {
     private static final long MAX_PASS_INTERVAL_MILLIS = 8000;
     /** Well below MIN_PASS_INTERVAL_MILLIS, after which another instance may have taken over. */
     private static final long MAX_SIGNING_PAUSE_MILLIS = 2000;
+    /** A pass permits a unit until this long after its start, because a claim may have followed each of its replies. */
+    private static final long PASS_LIFETIME_MILLIS = 4000;
+    /** Longer than a running instance's longest interval between units. */
+    private static final long WATCH_INTERVAL_MILLIS = 3000;
 
     /** A claimant has seen a unit this far above its claim and has yielded, although the last unit may have reached nobody. */
     private static final int CLAIM_LIFETIME_ROUNDS = 8;
@@ -73,8 +78,15 @@ public final class RecoveryProtocol {
     private long passStartMillis;
     private long nextRequestMillis;
     private long nextWarningMillis;
-    /** When the latest pass ended or the latest unit was permitted. */
-    private long permittedMillis;
+    private long permittedUntilMillis;
+    /** When a unit was last permitted, and the last signed round at that time. */
+    private long requestMillis;
+
+    private long requestRound = Long.MAX_VALUE;
+    /** Another process has made a claim, which this one must exceed although its record is intact. */
+    private boolean isContested;
+    /** The fence of the previous pass, if that pass made no claim because another process was signing; otherwise -1. */
+    private long watchedFence = -1;
     /** The round of this recovery's claim, which is the fence that its previous pass found, or -1. */
     private long previousFence = -1;
 
@@ -95,7 +107,8 @@ public final class RecoveryProtocol {
     public void inheritPermission(RecoveryProtocol previous) {
         if (previous.state == State.PERMITTED && signing.getMode() == SigningState.Mode.SIGNING) {
             state = State.PERMITTED;
-            permittedMillis = previous.permittedMillis;
+            previous.extendPermission();
+            permittedUntilMillis = previous.permittedUntilMillis;
         }
     }
 
@@ -176,12 +189,21 @@ public final class RecoveryProtocol {
      * which to call it again.
      */
     public boolean requestPermission() {
-        if (state == State.PERMITTED && context.getNowMillis() > permittedMillis + MAX_SIGNING_PAUSE_MILLIS) {
+        extendPermission();
+        if (state == State.PERMITTED && context.getNowMillis() > permittedUntilMillis) {
             startPass(State.CONFIRMING, 0);
             sendRequestsIfDue();
         }
-        permittedMillis = context.getNowMillis();
+        requestMillis = context.getNowMillis();
+        requestRound = state == State.PERMITTED ? signing.getLastRound() : Long.MAX_VALUE;
         return state == State.PERMITTED;
+    }
+
+    /** Only a unit that was signed shows another process that this one runs. */
+    private void extendPermission() {
+        if (state == State.PERMITTED && signing.getLastRound() > requestRound) {
+            permittedUntilMillis = requestMillis + MAX_SIGNING_PAUSE_MILLIS;
+        }
     }
 
     /** STARTING, RECOVERING or ACTIVE. */
@@ -189,7 +211,9 @@ public final class RecoveryProtocol {
         if (signing.getMode() != SigningState.Mode.SIGNING) {
             return CoreStatus.Phase.RECOVERING;
         }
-        return state == State.COLLECTING ? CoreStatus.Phase.STARTING : CoreStatus.Phase.ACTIVE;
+        return state == State.COLLECTING || state == State.CLAIMING
+                ? CoreStatus.Phase.STARTING
+                : CoreStatus.Phase.ACTIVE;
     }
 
     private void startPass(State newState, long delayMillis) {
@@ -225,8 +249,9 @@ public final class RecoveryProtocol {
             return;
         }
         state = State.PERMITTED;
-        permittedMillis = context.getNowMillis();
-        if (signing.isRecovering()) {
+        permittedUntilMillis = passStartMillis + PASS_LIFETIME_MILLIS;
+        requestRound = Long.MAX_VALUE;
+        if (signing.isRecovering() || isContested) {
             finishRecoveryPass(
                     counted.stream().mapToLong(UnitReference::round).max().orElseThrow());
         }
@@ -241,13 +266,17 @@ public final class RecoveryProtocol {
         if (previousFence >= 0 && claims.findRivalClaim() != null) {
             LOGGER.warn("another process with this validator's keys is recovering too; this one waits for it");
             previousFence = -1;
+            watchedFence = fence;
             // The other process finishes its own wait and signs within this time.
             startPass(State.COLLECTING, MAX_PASS_INTERVAL_MILLIS + drawPassIntervalMillis());
             return;
         }
         if (ownRound <= previousFence) {
-            signing.setFence(Math.max(fence, previousFence));
+            if (signing.isRecovering()) {
+                signing.setFence(Math.max(fence, previousFence));
+            }
             previousFence = -1;
+            isContested = false;
             return;
         }
         if (previousFence >= 0) {
@@ -255,6 +284,14 @@ public final class RecoveryProtocol {
                     "another process with this validator's keys has signed round={}; this one signs nothing until it has stopped",
                     ownRound);
         }
+        // A further claim would delay the signing process after each of its pauses.
+        if (previousFence >= 0 || (watchedFence >= 0 && ownRound > watchedFence)) {
+            previousFence = -1;
+            watchedFence = fence;
+            startPass(State.COLLECTING, WATCH_INTERVAL_MILLIS);
+            return;
+        }
+        watchedFence = -1;
         previousFence = claims.createClaim(fence);
         startPass(State.CLAIMING, 0);
         // No request leaves before the claim is durable.
@@ -276,18 +313,21 @@ public final class RecoveryProtocol {
         SigningClaim rival = claims.findRivalClaim();
         if (rival != null
                 && !signing.isRecovering()
+                && !isContested
                 && rival.round() + CLAIM_LIFETIME_ROUNDS > signing.getLastRound()
                 && (signing.getMode() == SigningState.Mode.FENCED || rival.round() > signing.getFence())) {
             LOGGER.warn(
-                    "another process with this validator's keys has recovered up to round={}; this one signs nothing until it has stopped",
+                    "another process with this validator's keys has recovered up to round={}; this one first waits to see whether it signs",
                     rival.round());
-            restartRecovery();
+            isContested = true;
+            startPass(State.COLLECTING, 0);
         }
     }
 
     private void restartRecovery() {
         signing.startRecovering();
         previousFence = -1;
+        watchedFence = -1;
         startPass(State.COLLECTING, 0);
     }
 

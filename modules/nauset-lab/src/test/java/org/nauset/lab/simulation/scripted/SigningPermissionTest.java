@@ -2,7 +2,9 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.RecoveryReply;
@@ -86,9 +88,59 @@ class SigningPermissionTest {
         cluster.startValidator(INDEX);
         cluster.runFor(4000);
 
-        assertThat(cluster.getValidator(INDEX).getHighestSentRound()).isLessThanOrEqualTo(round);
-        assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
-        cluster.waitUntil("a unit", () -> cluster.getStatus(INDEX).phase() == CoreStatus.Phase.ACTIVE);
+        assertThat(cluster.getStatus(0).newestRounds().get(INDEX)).isEqualTo(round);
+        cluster.waitUntil("a unit", () -> cluster.getStatus(0).newestRounds().get(INDEX) > round);
+    }
+
+    @Test
+    void claimsOfProcessesThatNeverSignedStopNoIntactValidators() {
+        long round = cluster.pauseRounds();
+        List.of(0, 1).forEach(index -> sendClaim(index, round + 1));
+        cluster.runFor(100);
+
+        List.of(0, 1).forEach(cluster::stopValidator);
+        List.of(0, 1).forEach(cluster::startValidator);
+        cluster.resumeRounds();
+
+        cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void repliesThatPrecedeAClaimPermitNoUnitAfterALongPause() {
+        long round = cluster.pauseRounds();
+        cluster.stopValidator(0);
+        cluster.resumeRounds();
+        cluster.delayDeliveries(
+                delivery -> delivery.message() instanceof RecoveryReply reply && reply.claim() == null ? 6000 : 0);
+        cluster.startValidator(0);
+        cluster.runFor(200);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof RecoveryReply);
+        sendClaim(0, round + 5);
+
+        cluster.runFor(6200);
+        cluster.dropDeliveries(_ -> false);
+        cluster.runFor(2000);
+
+        assertThat(cluster.getValidator(0).getHighestSentRound()).isEqualTo(round);
+    }
+
+    @Test
+    void instanceThatSeesAnotherSignRenewsNoClaim() {
+        Set<SigningClaim> claims = new HashSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof RecoveryRequest request && request.claim() != null) {
+                claims.add(request.claim());
+            }
+        });
+        cluster.replaceDisk(INDEX);
+
+        for (int unitIndex = 0; unitIndex < 30; unitIndex++) {
+            cluster.runFor(1000);
+            otherInstance.network.broadcast(
+                    otherInstance.signUnit(cluster.getStatus(0).quorumRound(), Bytes.EMPTY));
+        }
+
+        assertThat(claims).hasSize(1);
     }
 
     @Test
@@ -96,14 +148,7 @@ class SigningPermissionTest {
         cluster.replaceDisk(INDEX);
         cluster.runFor(3000);
 
-        otherInstance.network.broadcast(new RecoveryRequest(
-                1,
-                SigningClaim.sign(
-                        cluster.getSigningContext(),
-                        cluster.keys.validatorKeys().get(INDEX).validatorKey(),
-                        INDEX,
-                        cluster.getStatus(0).quorumRound() + 1,
-                        1)));
+        sendClaim(INDEX, cluster.getStatus(0).quorumRound() + 1);
         cluster.runFor(10_000);
 
         assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
@@ -165,6 +210,16 @@ class SigningPermissionTest {
         cluster.startValidator(0);
 
         assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    private void sendClaim(int index, long round) {
+        SigningClaim claim = SigningClaim.sign(
+                cluster.getSigningContext(),
+                cluster.keys.validatorKeys().get(index).validatorKey(),
+                index,
+                round,
+                1);
+        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(1, claim));
     }
 
     private void restoreBackupWithoutTheNewestUnit(Runnable restoreKeyDirectory) {

@@ -10,15 +10,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.file.GenesisFile;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.StoreSettings;
@@ -28,19 +25,8 @@ import org.nauset.storage.file.FileKind;
 import org.nauset.storage.history.ArchiveImport;
 
 /** The audit, export and import of block files and logs that are incomplete or forged. */
-class OfflineArchiveTest {
+class OfflineArchiveTest extends OfflineTestBase {
     private static final List<CertifiedBlock> CHAIN = TestLog.extendChain(List.of(), 305, Bytes.parseHex("0a0b0c"));
-
-    @TempDir
-    Path directory;
-
-    private Path genesisFile;
-
-    @BeforeEach
-    void writeGenesis() {
-        genesisFile = directory.resolve("genesis.json");
-        GenesisFile.write(genesisFile, TestLog.GENESIS);
-    }
 
     @Test
     void rejectsACopyWhoseLastFileHasAGap() throws Exception {
@@ -217,11 +203,5 @@ class OfflineArchiveTest {
 
     private static StoreSettings createSettings(Path archive) {
         return StoreSettings.createDefaults(TestLog.GENESIS, 0).withRetention(1, new LocalDisk(archive));
-    }
-
-    private CommandResult runCommand(Object... arguments) throws Exception {
-        List<Object> allArguments = new ArrayList<>(List.of(arguments));
-        allArguments.add("--genesis=" + genesisFile);
-        return CommandResult.runCommand(directory, "", allArguments.toArray());
     }
 }

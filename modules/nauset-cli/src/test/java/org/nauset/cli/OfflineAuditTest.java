@@ -7,33 +7,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.file.GenesisFile;
 import org.nauset.storage.file.FileKind;
 
 /** The audit and forks commands, on directories with planted defects. */
-class OfflineAuditTest {
+class OfflineAuditTest extends OfflineTestBase {
     private static final List<CertifiedBlock> CHAIN =
             TestLog.extendChain(List.of(), 12, Bytes.wrap("original".getBytes(ISO_8859_1)));
     private static final List<CertifiedBlock> OTHER_CHAIN =
             TestLog.extendChain(CHAIN.subList(0, 6), 12, Bytes.parseHex("ff"));
-
-    @TempDir
-    Path directory;
-
-    private Path genesisFile;
-
-    @BeforeEach
-    void writeGenesis() {
-        genesisFile = directory.resolve("genesis.json");
-        GenesisFile.write(genesisFile, TestLog.GENESIS);
-    }
 
     @Test
     void acceptsAnIntactLogAndRejectsChangedContent() throws Exception {
@@ -139,11 +125,5 @@ class OfflineAuditTest {
 
     private Path writeLog(String name, List<CertifiedBlock> blocks) {
         return TestLog.writeBlocks(directory.resolve(name), blocks);
-    }
-
-    private CommandResult runCommand(Object... arguments) throws Exception {
-        List<Object> allArguments = new ArrayList<>(List.of(arguments));
-        allArguments.add("--genesis=" + genesisFile);
-        return CommandResult.runCommand(directory, "", allArguments.toArray());
     }
 }

@@ -7,18 +7,13 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
@@ -36,21 +31,13 @@ import org.nauset.storage.file.FileKind;
 import org.slf4j.LoggerFactory;
 
 /** The data and archive directories that release 0.1.0 wrote with scripts/generate-archive-fixture. */
-class StoredArchiveTest {
+class StoredArchiveTest extends StoredArchiveTestBase {
     private static final Path FIXTURE_DIRECTORY =
             Path.of("src/test/fixtures/archive-1").toAbsolutePath();
     private static final Path GENESIS_FILE = FIXTURE_DIRECTORY.resolve("genesis.json");
 
-    @TempDir
-    Path directory;
-
-    private Path dataDirectory;
-    private Path archiveDirectory;
-
-    @BeforeEach
-    void copyDirectories() throws IOException {
-        dataDirectory = StoredFormatTest.copyDirectory(FIXTURE_DIRECTORY.resolve("data"), directory);
-        archiveDirectory = StoredFormatTest.copyDirectory(FIXTURE_DIRECTORY.resolve("archive"), directory);
+    StoredArchiveTest() {
+        super(FIXTURE_DIRECTORY);
     }
 
     @Test
@@ -238,24 +225,11 @@ class StoredArchiveTest {
         assertThat(payloadFile).hasContent("0".repeat(2000));
     }
 
-    private String runAudit(Object... options) throws Exception {
-        List<Object> arguments =
-                new ArrayList<>(List.of("audit", "--genesis", GENESIS_FILE, dataDirectory, archiveDirectory));
-        arguments.addAll(1, List.of(options));
-        return CommandResult.runCommand(directory, "", arguments.toArray())
-                .assertSuccess()
-                .output();
-    }
-
     private List<Path> listFormat1Files() throws IOException {
         try (Stream<Path> files = Files.list(archiveDirectory)) {
             return files.filter(file -> file.toString().matches(".*\\.(log|index)"))
                     .sorted()
                     .toList();
         }
-    }
-
-    private static JsonNode readFixtureJson(String name) throws IOException {
-        return new ObjectMapper().readTree(FIXTURE_DIRECTORY.resolve(name).toFile());
     }
 }

@@ -2,18 +2,14 @@ package org.nauset.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
@@ -30,22 +26,19 @@ import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.recovery.LogTail;
 
 /** The data and archive directories of format 2 that commit cbb17fb wrote with scripts/generate-archive-fixture. */
-class StoredFormat2Test {
+class StoredFormat2Test extends StoredArchiveTestBase {
     private static final Path FIXTURE_DIRECTORY =
             Path.of("src/test/fixtures/archive-2").toAbsolutePath();
     private static final Path GENESIS_FILE = FIXTURE_DIRECTORY.resolve("genesis.json");
 
-    @TempDir
-    Path directory;
-
-    private Path dataDirectory;
-    private Path archiveDirectory;
     private StoreSettings settings;
 
+    StoredFormat2Test() {
+        super(FIXTURE_DIRECTORY);
+    }
+
     @BeforeEach
-    void copyDirectories() throws IOException {
-        dataDirectory = StoredFormatTest.copyDirectory(FIXTURE_DIRECTORY.resolve("data"), directory);
-        archiveDirectory = StoredFormatTest.copyDirectory(FIXTURE_DIRECTORY.resolve("archive"), directory);
+    void createSettings() {
         settings = StoreSettings.createDefaults(GenesisFile.read(GENESIS_FILE), 0)
                 .withRetention(1, new LocalDisk(archiveDirectory));
     }
@@ -105,21 +98,5 @@ class StoredFormat2Test {
         String position = "--position=" + readFixtureJson("receipt.json").get("position");
         assertThat(runAudit("receipt", position))
                 .isEqualTo(Files.readString(FIXTURE_DIRECTORY.resolve("receipt.json")));
-    }
-
-    private String runAudit(Object... options) throws Exception {
-        Object[] arguments = Stream.of(
-                        Stream.of("audit"),
-                        Stream.of(options),
-                        Stream.of("--genesis", GENESIS_FILE, dataDirectory, archiveDirectory))
-                .flatMap(part -> part)
-                .toArray();
-        return CommandResult.runCommand(directory, "", arguments)
-                .assertSuccess()
-                .output();
-    }
-
-    private static JsonNode readFixtureJson(String name) throws IOException {
-        return new ObjectMapper().readTree(FIXTURE_DIRECTORY.resolve(name).toFile());
     }
 }

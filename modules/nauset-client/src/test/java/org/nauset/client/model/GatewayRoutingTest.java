@@ -88,8 +88,10 @@ class GatewayRoutingTest {
         "POWER_LOSS_WITH_WARM_UP, ATLANTIC, 9"
     })
     void recoversFromAStallWithoutAStorm(Incident incident, Network network, double maxHandshakesPerGateway) {
-        Summary summary = runScenario(incident, network);
+        assertRecovery(runScenario(incident, network), maxHandshakesPerGateway);
+    }
 
+    private static void assertRecovery(Summary summary, double maxHandshakesPerGateway) {
         assertThat(summary.settledP99Millis()).isLessThanOrEqualTo(3000);
         assertThat(summary.duplicatePercent()).isLessThanOrEqualTo(25);
         assertThat(summary.requestPercent()).isLessThanOrEqualTo(130);
@@ -151,17 +153,36 @@ class GatewayRoutingTest {
 
     @Test
     void finishesTheHistoryChecksOfAllGateways() {
-        Summary summary =
-                ModelCluster.runScenario(createScenario(Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK, Network.ATLANTIC));
+        Summary summary = ModelCluster.runScenario(createScenario(Incident.GATEWAY_RESTART, Network.ATLANTIC));
 
         assertThat(summary.unfinishedCount()).isZero();
     }
 
-    /** The limits of GATEWAY_RESTART. Each of 9,000 gateways needs a handshake with a quorum. The worst window has a p99 of 21 s. */
+    /** In this and the next three tests, each of 9,000 starting gateways needs a handshake with a quorum. */
     @Test
     @ExpectedToFail
-    void meetsTheLatencyTargetDuringTheHistoryChecksOfAllGateways() {
-        assertLatency(runScenario(Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK, Network.ATLANTIC), 1000, 650);
+    void restartsAllGatewaysThatAssignNumbers() {
+        assertLatency(runScenario(createScenario(Incident.GATEWAY_RESTART, Network.ATLANTIC)), 1000, 650);
+    }
+
+    @Test
+    @ExpectedToFail
+    void restartsAllDistantGatewaysThatAssignNumbers() {
+        assertLatency(runScenario(createScenario(Incident.GATEWAY_RESTART, Network.GLOBAL)), 2000, 1300);
+    }
+
+    @Test
+    @ExpectedToFail
+    void startsAClusterWhoseGatewaysAssignNumbers() {
+        assertRecovery(runScenario(createScenario(Incident.COLD_START, Network.ATLANTIC)), 9);
+    }
+
+    @Test
+    @ExpectedToFail
+    void startsAColdClusterWhoseGatewaysAssignNumbers() {
+        assertThat(runScenario(createScenario(Incident.COLD_START_WITH_WARM_UP, Network.ATLANTIC))
+                        .settledP99Millis())
+                .isLessThanOrEqualTo(3500);
     }
 
     @Test
@@ -183,8 +204,9 @@ class GatewayRoutingTest {
         assertThat(summary.settledP99Millis()).as("%s", summary).isLessThanOrEqualTo(maxSettledMillis);
     }
 
+    /** If all gateways start during the incident, their applications supply the numbers. */
     private static Summary runScenario(Incident incident, Network network) {
-        return runScenario(createScenario(incident, network));
+        return runScenario(new ModelScenario(incident, network, 64, SCALE, false, true, 1, incident.startsGateways()));
     }
 
     private static ModelScenario createScenario(Incident incident, Network network) {

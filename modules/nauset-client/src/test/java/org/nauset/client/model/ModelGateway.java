@@ -17,6 +17,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Submission;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
@@ -78,10 +79,10 @@ final class ModelGateway implements GatewayPorts {
 
     void submitInstruction() {
         try {
-            boolean isAssigned =
-                    cluster.scenario.incident() == ModelScenario.Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK;
-            nextSequence =
-                    (isAssigned ? gateway.submit(PAYLOAD) : gateway.submit(nextSequence, PAYLOAD)).sequence() + 1;
+            Submission submission = cluster.scenario.suppliesSequences()
+                    ? gateway.submit(nextSequence, PAYLOAD)
+                    : gateway.submit(PAYLOAD);
+            nextSequence = submission.sequence() + 1;
             submissionMillis.put(nextSequence - 1, getMillis());
             cluster.measurements.openCount++;
         } catch (ClientException exception) {

@@ -43,10 +43,7 @@ final class ModelLoad {
     }
 
     void startIncident() {
-        if (scenario.incident() == Incident.GATEWAY_RESTART
-                || scenario.incident() == Incident.GATEWAY_RESTART_WITH_HISTORY_CHECK
-                || scenario.incident() == Incident.COLD_START
-                || scenario.incident() == Incident.COLD_START_WITH_WARM_UP) {
+        if (scenario.incident().startsGateways()) {
             gateways.forEach(ModelGateway::restartGateway);
         } else if (scenario.isBurst()) {
             double heavyRate = scenario.getOverloadRate() - STANDARD_RATE - LIGHT_BURST_RATE;

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  *
  * @param scale divides the gateways, the load, the unit size and the validators' processor speed
  * @param skipsDuplicates false for validators of release 0.1.0
+ * @param suppliesSequences true if the applications choose the numbers, so that a starting gateway asks no quorum
  */
 record ModelScenario(
         Incident incident,
@@ -17,8 +18,13 @@ record ModelScenario(
         int scale,
         boolean isOrdered,
         boolean skipsDuplicates,
-        long seed) {
+        long seed,
+        boolean suppliesSequences) {
     static final int ONSET_MILLIS = 25_000;
+
+    /** Until then handshakes cost nothing, so that the gateways' first start ends well before the onset. */
+    static final int FREE_HANDSHAKE_MILLIS = 15_000;
+
     static final int END_MILLIS = ONSET_MILLIS + 40_000;
     static final int PAUSE_MILLIS = 5000;
 
@@ -26,6 +32,17 @@ record ModelScenario(
     private static final int START_MILLIS = 3000;
 
     private static final int WARM_UP_MILLIS = 18_000;
+
+    ModelScenario(
+            Incident incident,
+            Network network,
+            int validatorCount,
+            int scale,
+            boolean isOrdered,
+            boolean skipsDuplicates,
+            long seed) {
+        this(incident, network, validatorCount, scale, isOrdered, skipsDuplicates, seed, false);
+    }
 
     enum Network {
         ATLANTIC(54, 75, 100, """
@@ -121,8 +138,6 @@ record ModelScenario(
         /** Gateways and such validators start at the same moment. */
         COLD_START_WITH_WARM_UP,
         GATEWAY_RESTART,
-        /** As GATEWAY_RESTART, and the gateways assign the sequence numbers, so each asks a quorum after both of its starts. */
-        GATEWAY_RESTART_WITH_HISTORY_CHECK,
         /** Ten slow gateways add 125% of the load for 20 s, in files. */
         FILES,
         /** Member 0 has half of the load, and its validator is killed. */
@@ -136,7 +151,11 @@ record ModelScenario(
         /** As OVERLOAD, but the gateways of a member add equal rates to the standard load, as in the lab's bursts. */
         BURST,
         /** The same with 3 times the capacity. */
-        HEAVY_BURST
+        HEAVY_BURST;
+
+        boolean startsGateways() {
+            return this == GATEWAY_RESTART || this == COLD_START || this == COLD_START_WITH_WARM_UP;
+        }
     }
 
     boolean isOverload() {

@@ -23,6 +23,7 @@ A second tester (a model) broke the first version twice, on real processes.
 |---|---|
 | A claim sent the first process into recovery. Two mistaken second processes that never signed then stopped four intact validators for good | It keeps its record, and needs q - 1 replies. A process that sees another sign renews no claim |
 | Replies counted at any age, so a process that was frozen during its pass signed on replies from before the claim | A pass permits a unit until 4 s after its start, and only a signed unit extends that |
+| By reading: a process that recovers as an observer makes no claim, and signs at once in the next epoch | One that has not signed since its recovery makes a claim in each new epoch, and waits 5 to 8 s |
 
 With q - 1 replies, the first process misses a unit that a dead replacement has sent only to peers that do not answer. That is the [limit](bug-unmarked-rollback-fork.md) of any
 unmarked old disk, and the signed round in a shared key directory closes it at the next start.

@@ -83,7 +83,7 @@ public final class RecoveryProtocol {
     private long requestMillis;
 
     private long requestRound = Long.MAX_VALUE;
-    /** Another process has made a claim, which this one must exceed although its record is intact. */
+    /** This process must make a claim although its record is intact, because another has made one or may be signing. */
     private boolean isContested;
     /** The fence of the previous pass, if that pass made no claim because another process was signing; otherwise -1. */
     private long watchedFence = -1;
@@ -96,6 +96,10 @@ public final class RecoveryProtocol {
         this.graph = graph;
         random = context.createRandom("recovery");
         claims = new SigningClaims(context);
+        // A claim ends with its epoch, and an observer makes none.
+        isContested = context.isVoting()
+                && signing.getMode() == SigningState.Mode.SIGNING
+                && signing.hasNotSignedSinceRecovery();
         startPass(State.COLLECTING, 0);
         SignedHeader lastHeader = signing.getLastHeader();
         if (lastHeader != null) {
@@ -105,7 +109,7 @@ public final class RecoveryProtocol {
 
     /** Skips the first pass if the previous epoch had finished one, which keeps a round trip out of the boundary. */
     public void inheritPermission(RecoveryProtocol previous) {
-        if (previous.state == State.PERMITTED && signing.getMode() == SigningState.Mode.SIGNING) {
+        if (previous.state == State.PERMITTED && signing.getMode() == SigningState.Mode.SIGNING && !isContested) {
             state = State.PERMITTED;
             previous.extendPermission();
             permittedUntilMillis = previous.permittedUntilMillis;

@@ -44,7 +44,7 @@ public final class SigningState {
 
     /**
      * @param round the last round signed, or the fence
-     * @param fence that of the latest recovery in the epoch, or 0
+     * @param fence that of the latest recovery in the epoch; its start height if no unit has followed an earlier recovery; or 0
      */
     @SuppressWarnings("EnumOrdinal")
     private record Content(Mode mode, long round, @Nullable SignedHeader header, int epoch, long fence) {
@@ -164,7 +164,7 @@ public final class SigningState {
                     epoch.startHeight(),
                     null,
                     epoch.getNumber(),
-                    0));
+                    hasNotSignedSinceRecovery() ? epoch.startHeight() : 0));
         }
     }
 
@@ -200,6 +200,10 @@ public final class SigningState {
     boolean isAboveRecord(SigningWitness.SignedRound signed) {
         return getMode() != Mode.RECOVERING
                 && signed.isAfter(new SigningWitness.SignedRound(content.epoch(), content.round()));
+    }
+
+    boolean hasNotSignedSinceRecovery() {
+        return content.header() == null && content.fence() > 0;
     }
 
     long getFence() {

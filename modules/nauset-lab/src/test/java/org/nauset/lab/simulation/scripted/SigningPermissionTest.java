@@ -143,6 +143,24 @@ class SigningPermissionTest {
         assertThat(claims).hasSize(1);
     }
 
+    /** Its claim was of the previous epoch, and an observer makes none, so another process may enter the epoch beside it. */
+    @Test
+    void instanceThatHasNotSignedSinceItsRecoveryClaimsTheNextEpochFirst() {
+        cluster.limitRounds(0, 0);
+        cluster.replaceDisk(0);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
+        cluster.runFor(1000);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        long startHeight = changes.activateVersion2().startHeight();
+        cluster.waitUntil("the next epoch", () -> changes.getEpoch(0) == 1);
+
+        cluster.resumeRounds();
+        cluster.runFor(4000);
+
+        assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(startHeight);
+        changes.waitForVoters(0);
+    }
+
     @Test
     void recoveringInstanceYieldsToALaterClaim() {
         cluster.replaceDisk(INDEX);

@@ -11,7 +11,7 @@ are merely slow, and the bound counts only once it is 3 s old. The first version
 because the slow clock also limits the parents' timestamps, so those parents must be new enough too.
 
 That passed in the simulator, and the reproduction still failed, with a finality of 0.4 s. The inference is that the gateway had moved to the validator with
-the wrong clock, which held nothing. A validator whose clock is behind those of f + 1 others now holds envelopes by theirs. A liar that changes its code can still
+the wrong clock, which held nothing. A validator whose clock is behind those of f + 1 others now holds envelopes by theirs. It adds 800 ms for their units' transit; with 300 ms, four of 3,986 receipts in one run on a busy machine were up to 1,057 ms early. A liar that changes its code can still
 misdate what it is sent; the promise excludes that.
 
 **Why no longer wait.** Take four validators, of which 3 has a clock that is behind, and 2's units take D to arrive. Either 3 lies and 2 is honest,

@@ -37,8 +37,8 @@ public final class UnitClock {
     private static final long MAX_UNIT_DELAY_MILLIS = 3000;
     /** The difference between correct clocks. */
     private static final long MAX_SKEW_MILLIS = 50;
-    /** From a unit's creation to its arrival, without faults. */
-    private static final long MAX_TRANSIT_MILLIS = 300;
+    /** From a unit's creation to its arrival, on a busy host. It is below MAX_LAG_MILLIS, so fresh ancestors cause no wait. */
+    private static final long MAX_TRANSIT_MILLIS = 800;
 
     private final CoreContext context;
     private final UnitGraph graph;

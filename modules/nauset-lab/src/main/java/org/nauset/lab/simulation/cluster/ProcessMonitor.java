@@ -44,6 +44,8 @@ final class ProcessMonitor {
 
     /** -1 outside the committee. */
     private int committeeIndex;
+    /** Own units up to this round are an earlier process's. The start has synced them, but damage may delay their admission. */
+    private long inheritedRound;
 
     private long maxRetainedUnitCount;
     private @Nullable CoreStatus status;
@@ -63,6 +65,7 @@ final class ProcessMonitor {
         checkers = cluster.getCheckers(epoch);
         committeeIndex = epoch.committee().findCommitteeIndex(index);
         replayedOwnRound = 0;
+        inheritedRound = 0;
         long validatorCount = epoch.committee().getValidatorCount();
         long liarCount = cluster.listValidators(peer -> !peer.isHonest()).size();
         // Alerts bound the variants of a forker's unit to one per validator.
@@ -162,6 +165,7 @@ final class ProcessMonitor {
 
     void recordStart(CoreStatus startStatus) {
         replayedOwnRound = committeeIndex < 0 ? 0 : startStatus.newestRounds().get(committeeIndex);
+        inheritedRound = startStatus.lastSignedRound();
         reportedHeight = startStatus.certifiedHeight();
         validator.getDisk().recordStart(reportedHeight);
         checkCondition(
@@ -187,8 +191,17 @@ final class ProcessMonitor {
             checkSkippedBlocks(newStatus.certifiedHeight());
         }
         if (validator.isHonest() && committeeIndex >= 0) {
+            // A recovering validator creates no unit, so an own one that it admits is from its synced log or from a
+            // peer.
+            if (newStatus.phase() == CoreStatus.Phase.RECOVERING) {
+                long ownRound = Math.max(
+                        newStatus.lastSignedRound(), newStatus.newestRounds().get(committeeIndex));
+                inheritedRound = Math.max(inheritedRound, ownRound);
+            }
             // An own unit is broadcast in the step in which it becomes durable.
-            long durableRound = Math.max(replayedOwnRound, checkers.signing().getHighestSentRound(committeeIndex));
+            long durableRound = Math.max(
+                    Math.max(replayedOwnRound, inheritedRound),
+                    checkers.signing().getHighestSentRound(committeeIndex));
             checkCondition(
                     newStatus.newestRounds().get(committeeIndex) <= durableRound,
                     "durable_admission",

@@ -113,8 +113,14 @@ class Deployment(contextlib.ExitStack):
                 os.kill(process_id, signal.SIGSTOP)
             yield
         finally:
+            ended_ids = []
             for process_id in process_ids:
-                os.kill(process_id, signal.SIGCONT)
+                try:
+                    os.kill(process_id, signal.SIGCONT)
+                except ProcessLookupError:
+                    ended_ids.append(process_id)
+            if ended_ids:
+                raise RuntimeError(f"the validators with process_ids={ended_ids} have ended while they were frozen")
 
     def allocate_port(self) -> int:
         self.next_port += 1
@@ -146,5 +152,5 @@ class Deployment(contextlib.ExitStack):
 
     def print_logs(self, exception_type: object, exception: object, traceback: object) -> None:
         if exception:
-            for log_file in sorted(self.directory.glob("*.log")):
-                print(f"--- {log_file.name}\n{log_file.read_text()[-3000:]}")
+            for log_file in [*sorted(self.directory.glob("*.log")), *sorted(self.cluster_directory.glob("validators/*/*.log"))]:
+                print(f"--- {log_file.relative_to(self.directory)}\n{log_file.read_text()[-3000:]}")

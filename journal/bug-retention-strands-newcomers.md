@@ -19,3 +19,7 @@ retention from `start` on would fill disks whenever newcomers are never started.
 
 **Cost.** The data directory exceeds `retention_bytes` while a preparing change lacks more than f' recipients. If the disk becomes
 nearly full then, the next quorum again depends on the retired validators, which report that they are needed.
+
+**A second cause.** With the blocks kept, an adapted reproduction still failed: after 60 s the newcomers had fetched all but the last few dozen of 1,659
+blocks. With one holder, the core fetches only 24 blocks per stall. The proof makes H certain, so `OtherEpochSync` now also asks members of both
+committees while fewer than f + 1 are ahead.

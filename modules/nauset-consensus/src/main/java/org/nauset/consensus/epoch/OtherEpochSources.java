@@ -8,6 +8,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.sync.OtherEpochSync;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.control.Epoch;
@@ -104,7 +105,14 @@ final class OtherEpochSources {
         OtherEpochSync newest = getSync(newestEpoch);
         List<Integer> memberIndexes = newest.getCommittee().listMemberIndexes();
         return newest.downloadEpochEnd(
-                last.header().height(), peer -> session.findPeerIndex(memberIndexes.get(peer)) < 0);
+                last.header().height(),
+                peer -> session.findPeerIndex(memberIndexes.get(peer)) < 0 || isCoreWithoutSources());
+    }
+
+    /** With fewer than f + 1 peers ahead, the core downloads only a few blocks per stall, because their claims may be lies. */
+    private boolean isCoreWithoutSources() {
+        CoreStatus status = session.core.getStatus();
+        return status.clusterHeight() <= status.certifiedHeight();
     }
 
     private OtherEpochSync getSync(int epochNumber) {

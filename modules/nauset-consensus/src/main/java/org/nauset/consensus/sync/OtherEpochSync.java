@@ -67,7 +67,7 @@ public final class OtherEpochSync {
      * block needs none, so one holder suffices. Returns when to call it again.
      *
      * @param lastHeight that of the chain's epoch
-     * @param isBlockSource true for the peers that the core does not ask for blocks itself
+     * @param isBlockSource false for the peers from which the core downloads the same blocks
      */
     public long downloadEpochEnd(long lastHeight, IntPredicate isBlockSource) {
         waitingBlocks.headMap(chain.getCertifiedHeight(), true).clear();

@@ -127,6 +127,8 @@ class EpochBoundaryTest {
         List.of(0, 1, 3).forEach(cluster::stopValidator);
         List.of(4, 5).forEach(cluster::startValidator);
 
+        cluster.runFor(8000);
+        assertThat(Stream.of(4, 5).map(changes::getEpoch)).containsOnly(1);
         changes.waitForVoters(2, 4, 5);
     }
 

@@ -104,6 +104,20 @@ public final class ChangeClient implements AutoCloseable {
         return Maps.filterValues(replies.values, Boolean::booleanValue).keySet();
     }
 
+    /** By member index, the highest protocol version of each validator that answers. Calls none unless version is new. */
+    Map<Integer, Integer> findNewestVersions(ClusterView view, int version) {
+        if (version <= view.getCommittee().protocolVersion()) {
+            return Map.of();
+        }
+        // A release that reports none supports version 2, unless findOutdatedMembers names it.
+        return callValidators(
+                        view.getCommittee(),
+                        memberIndex -> Math.max(
+                                Committee.EXPIRY_PROTOCOL_VERSION,
+                                client.getStatus(memberIndex).getNewestProtocolVersion()))
+                .values;
+    }
+
     /**
      * Sends the approvals in record, and those that any validator holds for it, to every validator.
      *

@@ -69,6 +69,20 @@ final class ProposalReview {
         }
     }
 
+    /** @param newestVersions by member index, the highest protocol version of the validators that have answered */
+    void checkVersions(Map<Integer, Integer> newestVersions) {
+        List<String> names = next.listRecipients().stream()
+                .filter(member ->
+                        newestVersions.getOrDefault(member.memberIndex(), Integer.MAX_VALUE) < next.protocolVersion())
+                .map(Member::name)
+                .toList();
+        if (!names.isEmpty()) {
+            throw new CommandException(
+                    "the validators of %s lack protocol_version=%s. Upgrade them, or propose with --absent or --remove"
+                            .formatted(names, next.protocolVersion()));
+        }
+    }
+
     /** One line per difference, then the margins. Call {@link #checkProposal} first. */
     List<String> describeProposal() {
         List<String> lines = new ArrayList<>();

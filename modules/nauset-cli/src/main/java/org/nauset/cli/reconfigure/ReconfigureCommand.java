@@ -51,6 +51,8 @@ public final class ReconfigureCommand {
             ProposalReview review = new ProposalReview(view.epochs(), proposal);
             review.checkProposal(allowsManyAbsent);
             review.checkReleases(client.findOutdatedMembers(view));
+            review.checkVersions(client.findNewestVersions(
+                    view, proposal.record().proposal().committee().protocolVersion()));
             review.describeProposal().forEach(System.err::println);
         }
     }

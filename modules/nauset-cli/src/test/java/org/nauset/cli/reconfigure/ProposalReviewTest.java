@@ -81,6 +81,20 @@ class ProposalReviewTest {
     }
 
     @Test
+    void refusesAVersionThatARunningValidatorLacks() {
+        ProposalReview review = new ProposalReview(
+                epochs,
+                new ApprovalFile(
+                        EPOCH.clusterId(),
+                        new StartRecord(Proposal.createActivation(EPOCH.committee(), 0, 3), Signatures.NONE),
+                        List.of()));
+
+        assertThatCode(() -> review.checkVersions(Map.of(0, 3, 1, 4))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> review.checkVersions(Map.of(0, 3, 4, 2)))
+                .hasMessageStartingWith("the validators of [member-4] lack protocol_version=3");
+    }
+
+    @Test
     void refusesAResetOfBlockTime() {
         Proposal reset = new Proposal(
                 0, new ProposalBuilder(EPOCH.committee(), 0).build().committee(), false, 7);

@@ -1,5 +1,6 @@
 package org.nauset.consensus.epoch;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -69,6 +70,7 @@ public final class EpochRunner {
     private final ProofExchange proofExchange;
     private final FollowerService followers;
     private final EarlyMessages earlyMessages = new EarlyMessages();
+    private final BitSet reportedOutdatedMembers = new BitSet();
     private final ClusterContext storedCluster;
     private volatile @Nullable EpochSession session;
 
@@ -152,6 +154,10 @@ public final class EpochRunner {
 
     public void handleMessage(int memberIndex, VerifiedMessage verified) {
         EpochSession current = getSession();
+        if (current.isOutdated(memberIndex)) {
+            warnOfOutdatedMember(memberIndex);
+            return;
+        }
         proofExchange.observeEpoch(memberIndex, verified.getEpoch());
         switch (verified.getMessage()) {
             case EpochProofRequest request -> proofExchange.handleRequest(memberIndex, request);
@@ -214,7 +220,7 @@ public final class EpochRunner {
     }
 
     public CoreStatus getStatus() {
-        return getSession().core.getStatus();
+        return getSession().getCoreStatus();
     }
 
     public EpochStatus getEpochStatus() {
@@ -339,6 +345,16 @@ public final class EpochRunner {
         ports.tasks().runTask(TaskRunner.Priority.CRITICAL, attempt, Runnable::run);
     }
 
+    private void warnOfOutdatedMember(int memberIndex) {
+        if (!reportedOutdatedMembers.get(memberIndex)) {
+            reportedOutdatedMembers.set(memberIndex);
+            LOGGER.warn(
+                    "the release of validator={} lacks protocol_version={}; its messages are ignored until it is upgraded",
+                    memberIndex,
+                    getSession().getCommittee().protocolVersion());
+        }
+    }
+
     private void warnOfKeyDirectory(SecretStoreException exception) {
         long nowMillis = ports.clock().getMonotonicMillis();
         if (nowMillis >= nextWarningMillis) {
@@ -356,6 +372,16 @@ public final class EpochRunner {
     /** Blocks on the disk. */
     private EpochSession.PreparedEpoch prepareEpoch(ClusterContext cluster) {
         Epoch epoch = cluster.getEpoch();
+        // An activation needs only a quorum, so it may have passed without this validator.
+        if (epoch.committee().protocolVersion() > Committee.NEWEST_PROTOCOL_VERSION
+                && !epoch.committee().isRemoved(context.ownMemberIndex())) {
+            throw new MalformedException(
+                    "epoch=%s has protocol_version=%s, but this release supports at most %s; upgrade this validator"
+                            .formatted(
+                                    epoch.getNumber(),
+                                    epoch.committee().protocolVersion(),
+                                    Committee.NEWEST_PROTOCOL_VERSION));
+        }
         EpochSecrets secrets = context.secrets();
         secrets.recordEnteredEpoch(epoch.getNumber());
         if (secrets.getEnteredEpoch() > epoch.getNumber()) {

@@ -1,5 +1,6 @@
 package org.nauset.consensus.epoch;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.resharing.ChangeDriver;
@@ -188,6 +191,41 @@ final class EpochSession implements TaskRunner {
                 : core.getChain().getCertifiedChange();
     }
 
+    /** The core's status, with the maintenance that the next committee of a running change forbids. */
+    CoreStatus getCoreStatus() {
+        CoreStatus status = core.getStatus();
+        ChangeState change = getCertifiedChange();
+        Committee next =
+                change.start() == null ? null : change.getStart().proposal().committee();
+        if (next == null || next.findRecipient(context.ownMemberIndex()) == null) {
+            return status;
+        }
+        MaintenanceStatus current = status.maintenance();
+        String restartObstacle = current.restartObstacle();
+        if (restartObstacle == null
+                && change.phase() != ChangeState.Phase.DEALING
+                && countConnectedRecipients(next) < next.getQuorumSize()) {
+            restartObstacle = "the running change may complete at any time, and fewer than quorumSize="
+                    + next.getQuorumSize() + " other validators of its committee are connected";
+        }
+        // A ready signature stays valid after its signer has lost its signing record.
+        return status.withMaintenance(new MaintenanceStatus(
+                current.isMuted(),
+                current.hasStoppedSigning(),
+                restartObstacle,
+                Objects.requireNonNullElse(
+                        restartObstacle,
+                        "the running change needs this validator's signing record; complete or cancel it first")));
+    }
+
+    /** True for a member whose release lacks the epoch's rules. It would build other blocks, so it must count as stopped. */
+    boolean isOutdated(int memberIndex) {
+        // Release 0.1.0 enters no later epoch, and its version is also that of a peer that has not connected yet.
+        return epoch.committee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION
+                && context.ports().network().getPeerVersion(memberIndex) == PeerVersion.V2
+                && findPeerIndex(memberIndex) >= 0;
+    }
+
     EpochStatus getStatus() {
         return new EpochStatus(epoch, getRole(), getCertifiedChange(), isUnconfirmed());
     }
@@ -239,14 +277,18 @@ final class EpochSession implements TaskRunner {
         if (status.clusterHeight() > status.certifiedHeight() + MAX_READY_LAG_BLOCKS) {
             return "it is more than blockCount=" + MAX_READY_LAG_BLOCKS + " behind the cluster";
         }
-        long connectionCount = next.listRecipients().stream()
-                .map(Member::memberIndex)
-                .filter(index -> index != context.ownMemberIndex()
-                        && context.ports().network().getSendCapacityBytes(index) > 0)
-                .count();
+        long connectionCount = countConnectedRecipients(next);
         return connectionCount >= next.getQuorumSize() - 1
                 ? null
                 : "it has connectionCount=%s to the next committee; expected at least %s"
                         .formatted(connectionCount, next.getQuorumSize() - 1);
+    }
+
+    private long countConnectedRecipients(Committee next) {
+        return next.listRecipients().stream()
+                .map(Member::memberIndex)
+                .filter(index -> index != context.ownMemberIndex()
+                        && context.ports().network().getSendCapacityBytes(index) > 0)
+                .count();
     }
 }

@@ -41,6 +41,14 @@ public record CoreStatus(
 
     /** This status, as it is after ageMillis without a step of the core. */
     public CoreStatus withAge(long ageMillis) {
+        return createCopy(maintenance.withAge(ageMillis), millisSinceCheckpoint + ageMillis);
+    }
+
+    public CoreStatus withMaintenance(MaintenanceStatus newMaintenance) {
+        return createCopy(newMaintenance, millisSinceCheckpoint);
+    }
+
+    private CoreStatus createCopy(MaintenanceStatus newMaintenance, long newMillisSinceCheckpoint) {
         return new CoreStatus(
                 phase,
                 lastSignedRound,
@@ -50,8 +58,8 @@ public record CoreStatus(
                 nextPosition,
                 clusterHeight,
                 backfill,
-                maintenance.withAge(ageMillis),
-                millisSinceCheckpoint + ageMillis,
+                newMaintenance,
+                newMillisSinceCheckpoint,
                 newestRounds,
                 mutedValidators,
                 retainedUnitCount,

@@ -173,6 +173,7 @@ public record ServiceStatus(
                 .addAllMutedValidators(listMutedMembers())
                 .setEpoch(getCommittee().epoch())
                 .setProtocolVersion(getCommittee().protocolVersion())
+                .setNewestProtocolVersion(Committee.NEWEST_PROTOCOL_VERSION)
                 .addAllMembers(getCommittee().listMemberIndexes())
                 .setRole(ValidatorStatus.Role.valueOf(epoch.role().name()))
                 .setRetainedUnitCount(core.retainedUnitCount())

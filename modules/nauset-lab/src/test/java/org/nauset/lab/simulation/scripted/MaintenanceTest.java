@@ -17,6 +17,9 @@ import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.genesis.Committee;
 
 /** What /maintenancez and /readyz learn from the core. */
 class MaintenanceTest {
@@ -199,6 +202,60 @@ class MaintenanceTest {
 
         assertThat(process.getArchive().getLogHeights().getFirst()).isGreaterThan(1);
         assertThat(getMaintenance(cluster, 0).wipeObstacle()).isEqualTo(obstacle);
+    }
+
+    /** The next committee is 0 to 4 without the absent 3, so its quorum needs every recipient. Validator 4 is not ready. */
+    @Test
+    void recipientOfAPreparingChangeIsNeeded() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.spareCount = 1);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        cluster.wipeDisk(4);
+        cluster.startValidator(4);
+        changes.submitProposal(proposal ->
+                proposal.putMember(changes.consortium.createMember(4)).setAbsentMembers(List.of(3)));
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+        cluster.runFor(5000);
+
+        assertThat(getMaintenance(cluster, 0).restartObstacle()).contains("the running change");
+        assertThat(getMaintenance(cluster, 0).wipeObstacle()).contains("the running change");
+        assertThat(getMaintenance(cluster, 4).wipeObstacle()).contains("the running change");
+        assertThat(getMaintenance(cluster, 3).wipeObstacle()).isNull();
+        changes.cancelChange();
+        cluster.waitUntil("the permission", () -> getMaintenance(cluster, 0).wipeObstacle() == null);
+    }
+
+    @Test
+    void recipientWithASpareMayRestartButKeepsItsData() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.spareCount = 1);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        cluster.wipeDisk(4);
+        cluster.startValidator(4);
+        changes.submitProposal(proposal -> proposal.putMember(changes.consortium.createMember(4)));
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+        cluster.runFor(5000);
+
+        assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
+        assertThat(getMaintenance(cluster, 0).wipeObstacle()).contains("signing record");
+    }
+
+    @Test
+    void peerWhoseReleaseLacksTheEpochsVersionCountsAsStopped() {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.V2);
+        changes.completeChange(changes.consortium.approveProposal(
+                Proposal.createActivation(changes.chain.getCommittee(), 0, Committee.TAG_PROTOCOL_VERSION)));
+        changes.waitForVoters(0, 1, 2);
+        cluster.runFor(5000);
+
+        assertThat(getMaintenance(cluster, 0).restartObstacle()).contains("Peers [3]");
+        assertThat(cluster.getStatus(0).newestRounds().get(3))
+                .isLessThanOrEqualTo(changes.chain.getEpochs().getNewest().startHeight());
+        cluster.stopValidator(3);
+        cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.V3);
+        cluster.startValidator(3);
+        cluster.waitUntil(
+                "the upgraded signer", () -> getMaintenance(cluster, 0).restartObstacle() == null);
     }
 
     @Test

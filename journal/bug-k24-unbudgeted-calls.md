@@ -9,7 +9,7 @@ the 2 MiB windows of its refused calls, 512 MiB per connection.
 saw only authorized calls.
 
 **Fix.** A connection closes after 1,024 resets in 5 s. A failed call whose trailers are unsent after 100 ms is charged its whole window.
-The third part of K24 is not examined: a small slice of a request may retain a larger network buffer than is charged.
+The third part of K24, retained slices, has [its own entry](bug-k24-retained-slices.md).
 
 **Rejected.** Charging every refusal at once: a burst of ordinary refusals would evict connections.
 

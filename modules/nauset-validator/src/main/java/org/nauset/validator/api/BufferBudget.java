@@ -25,6 +25,9 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
     /** A connection that is being read writes its trailers in the same iteration of its event loop. */
     private static final long FAILURE_FLUSH_MILLIS = 100;
 
+    /** A retained HTTP/2 frame costs its header, up to 256 bytes of padding and its buffer objects, however small its data. */
+    private static final int MIN_FRAME_BYTES = 512;
+
     private final ApiResources resources;
 
     BufferBudget(ApiResources resources) {
@@ -90,6 +93,7 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
 
         private boolean hasRequestStream;
         private long requestBytes;
+        private long requestFrameCount;
         /** Sent since the call was last ready. */
         private long responseBytes;
 
@@ -111,6 +115,7 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
         @Override
         public synchronized void inboundWireSize(long sizeBytes) {
             requestBytes += sizeBytes;
+            requestFrameCount++;
             updateCharge();
         }
 
@@ -119,6 +124,7 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
         public synchronized void inboundMessageRead(int messageIndex, long wireBytes, long uncompressedBytes) {
             if (hasRequestStream) {
                 requestBytes = 0;
+                requestFrameCount = 0;
                 updateCharge();
             }
         }
@@ -159,7 +165,9 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
             // A stalled Submit stream is not read, so the client can fill its flow-control window unobserved.
             long unreadBytes =
                     hasUnsentFailure || (isStalled && hasRequestStream) ? ApiLimits.FLOW_CONTROL_WINDOW_BYTES : 0;
-            long bufferedBytes = requestBytes + unreadBytes + (isStalled ? responseBytes : 0);
+            long bufferedBytes = Math.max(requestBytes, requestFrameCount * MIN_FRAME_BYTES)
+                    + unreadBytes
+                    + (isStalled ? responseBytes : 0);
             if (allocation != null && bufferedBytes != chargedBytes) {
                 chargedBytes = bufferedBytes;
                 allocation.setAmount(bufferedBytes);

@@ -1,6 +1,8 @@
 package org.nauset.validator.api;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
@@ -170,6 +172,7 @@ final class ClientConnection {
                     idleFromNanos = System.nanoTime()
                             + limits.computeHandshakeGracePeriod().toNanos();
                     hasStartedHandshake = true;
+                    addFrameCopier();
                 }
                 handshakeSlot.resetAge();
                 read.run();
@@ -258,6 +261,14 @@ final class ClientConnection {
         } else {
             channel.unsafe().closeForcibly();
             closeActions.forEach(Runnable::run);
+        }
+    }
+
+    /** gRPC adds its TLS handler after the registration. A closed channel has no handlers. */
+    private void addFrameCopier() {
+        ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+        if (tlsContext != null) {
+            channel.pipeline().addAfter(tlsContext.name(), null, new FrameCopier());
         }
     }
 

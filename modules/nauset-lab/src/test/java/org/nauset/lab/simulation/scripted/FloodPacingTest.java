@@ -2,20 +2,14 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.CoreStatus;
-import org.nauset.consensus.port.TaskRunner;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.cluster.ProcessTiming;
-import org.nauset.lab.simulation.host.Host;
 
 /** Ten validators whose signature checks are slow, and three of which flood. */
 class FloodPacingTest {
@@ -23,39 +17,8 @@ class FloodPacingTest {
     private static final int FLOODER_COUNT = 3;
     private static final List<Integer> HONEST_INDEXES = List.of(3, 4, 5, 6, 7, 8, 9);
 
-    /** Runs the verification tasks one after another, and everything else at once. */
-    private record SlowVerificationHost(Host.Scheduler scheduler, long signatureMicros, Queue<Runnable> openTasks)
-            implements Host {
-        @Override
-        public void scheduleStep(Runnable step) {
-            scheduler.scheduleAction(0, step);
-        }
-
-        @Override
-        public <T> void runTask(TaskRunner.Priority priority, Supplier<T> task, Consumer<T> onResult) {
-            if (priority != TaskRunner.Priority.VERIFICATION) {
-                scheduler.scheduleAction(0, () -> onResult.accept(task.get()));
-                return;
-            }
-            openTasks.add(() -> {
-                T checkedCount = task.get();
-                scheduler.scheduleAction(signatureMicros * (Integer) checkedCount, () -> {
-                    openTasks.remove();
-                    if (!openTasks.isEmpty()) {
-                        openTasks.element().run();
-                    }
-                    onResult.accept(checkedCount);
-                });
-            });
-            if (openTasks.size() == 1) {
-                openTasks.element().run();
-            }
-        }
-    }
-
     private static ProcessTiming createTiming(long signatureMicros) {
-        return new ProcessTiming(
-                (scheduler, _) -> new SlowVerificationHost(scheduler, signatureMicros, new ArrayDeque<>()), 0, 0, 0);
+        return new ProcessTiming((scheduler, _) -> new SlowVerificationHost(scheduler, signatureMicros), 0, 0, 0);
     }
 
     private static ScriptedCluster startFlood(Map<Integer, ProcessTiming> timingsByValidator) {

@@ -1,0 +1,123 @@
+package org.nauset.client.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.client.model.ModelMeasurements.Summary;
+import org.nauset.client.model.ModelScenario.Incident;
+import org.nauset.client.model.ModelScenario.Network;
+
+/**
+ * The scenarios for which {@link GatewayRoutingTest} allows more than the promises do, at the promises' limits. Only an
+ * AssertionError counts as an expected failure, so an instruction without an outcome fails every test.
+ */
+class LatencyPromiseTest {
+    private static final long PROMISED_P99_MILLIS = 3000;
+    private static final int SCALE = 10;
+    private static final Supplier<Summary> HEAVY_BURST_SUMMARY =
+            Suppliers.memoize(() -> runScenario(Incident.HEAVY_BURST));
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void meetsTheLatencyPromiseWhenAllLinksCensor() {
+        Summary summary = runScenario(Incident.CENSOR_ALL_LINKS);
+
+        assertWindowLatency(summary, PROMISED_P99_MILLIS);
+        assertThat(summary.refusedCount()).as("%s", summary).isZero();
+    }
+
+    @Test
+    void meetsTheLatencyPromiseUnderMixedLiesOnTheGlobalNetwork() {
+        assertWindowLatency(runScenario(Incident.MIXED, Network.GLOBAL, 64, true), PROMISED_P99_MILLIS);
+    }
+
+    /** The validators do not skip duplicates, as in release 0.1.0. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void meetsTheLatencyPromiseUnderMixedLiesWithoutDuplicateSkipping() {
+        assertWindowLatency(runScenario(Incident.MIXED, Network.GLOBAL, 64, false), PROMISED_P99_MILLIS);
+    }
+
+    /** The slow rounds are an input of the model, which was measured on 150 hosts. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void meetsTheLatencyPromiseWhen49Of150ValidatorsBeginToLie() {
+        assertWindowLatency(runScenario(Incident.MIXED_SLOW_ONSET, Network.ATLANTIC, 150, true), PROMISED_P99_MILLIS);
+    }
+
+    /** In this scenario, the settled period begins with the first quorum. */
+    @Test
+    void meetsTheLatencyPromiseFromTheFirstQuorumOfAColdStart() {
+        Summary summary = runScenario(Incident.COLD_START_WITH_WARM_UP);
+
+        assertThat(summary.settledP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    /** The limit is the longest wait for a quorum plus the promised latency. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void finalizesTheBacklogOfAPowerLossInTime() {
+        ModelScenario scenario = createScenario(Incident.POWER_LOSS_WITH_WARM_UP, Network.ATLANTIC, 64, true);
+
+        assertWindowLatency(runScenario(scenario), scenario.getOutageMillis() + PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    void finalizesTheBacklogOfAPauseOf6Of16ValidatorsInTime() {
+        assertWindowLatency(
+                runScenario(Incident.PAUSE, Network.ATLANTIC, 16, true),
+                ModelScenario.PAUSE_MILLIS + PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    void finalizesTheBacklogOfAPauseOnTheGlobalNetworkInTime() {
+        assertWindowLatency(
+                runScenario(Incident.PAUSE, Network.GLOBAL, 64, true),
+                ModelScenario.PAUSE_MILLIS + PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity() {
+        Summary summary = HEAVY_BURST_SUMMARY.get();
+
+        assertThat(summary.refusedCount()).as("%s", summary).isZero();
+    }
+
+    /** An instruction that a gateway cannot finalize in time must be refused, also for a member above its share. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload() {
+        assertWindowLatency(HEAVY_BURST_SUMMARY.get(), PROMISED_P99_MILLIS);
+    }
+
+    private static void assertWindowLatency(Summary summary, long maxP99Millis) {
+        assertThat(summary.windowP99Millis()).as("%s", summary).isLessThanOrEqualTo(maxP99Millis);
+    }
+
+    /** As in {@link GatewayRoutingTest}, the applications supply the numbers if all gateways start during the incident. */
+    private static ModelScenario createScenario(
+            Incident incident, Network network, int validatorCount, boolean skipsDuplicates) {
+        return new ModelScenario(
+                incident, network, validatorCount, SCALE, false, skipsDuplicates, 1, incident.startsGateways());
+    }
+
+    private static Summary runScenario(Incident incident) {
+        return runScenario(incident, Network.ATLANTIC, 64, true);
+    }
+
+    private static Summary runScenario(
+            Incident incident, Network network, int validatorCount, boolean skipsDuplicates) {
+        return runScenario(createScenario(incident, network, validatorCount, skipsDuplicates));
+    }
+
+    private static Summary runScenario(ModelScenario scenario) {
+        Summary summary = ModelCluster.runScenario(scenario);
+        Preconditions.checkState(summary.unfinishedCount() == 0, "expected unfinishedCount=0: %s", summary);
+        return summary;
+    }
+}

@@ -25,7 +25,8 @@ fixed second gave a p99 of at least 30 s and 62,530 refusals; the check now asks
 **Cost.** A quorum of TLS handshakes at a gateway's first `submit(payload)`, and 0.5 to 1 s more if one of them is silent. In the
 model of 9,000 gateways and 64 validators that all restart together, the worst window's p99 rose from under 1 s to 18 s, with
 8,570 refusals (at a tenth of the scale); with validators that start too, it is at least 30 s;
-nothing remained unfinished. That misses the 3 s. The four cases of
+nothing remained unfinished in those two. With validators as slow as cold JVMs, another model's run ended with 81,332 unfinished
+instructions and a window without any receipt, so the checks may not end at all then. That misses the 3 s. The four cases of
 `GatewayRoutingTest` in which all gateways start keep their workload and limits, and are expected to fail; they also run with
 supplied numbers, which need no check, and pass. For the other cases, the model's handshakes are free in the first 15 s of its
 warm-up, or the initial checks would reach into the measured time. In the lab, only the first 256 gateways assign their numbers. A

@@ -32,3 +32,7 @@ without the fix, by the new checker.
 **Cost.** While fewer than a majority of the clocks is both correct and prompt, envelopes wait up to about 2.1 s longer.
 `silentValidatorAndWrongClockDelayAnInstructionByUnderThreeSeconds` has that case. The reproduction passes, with a worst lag of 945 ms. Its
 median finality rose from about 0.3 s to 1.8 s, and its p99 was 5.0 s, at a load average of 100 on 32 cores.
+
+**Not every run passes.** With the final code, two of three runs passed, with a median finality of 3.3 to 4.1 s. The third had receipts up to 6.7 s early. One run
+with a delay of 2.7 s, before the last change, had up to 8.9 s. Two clusters and their proxies then shared four cores of a busy machine, so the slow validator's real delay
+may have exceeded 3 s. That was not measured, and the runs were not repeated on an idle machine.

@@ -12,8 +12,8 @@ is removed without a recovery. After real damage the validator still recovers fr
 all damage is provably the newest. It stays, marked, so that `unmark-recovering` can restart ordering. A first attempt kept only
 the record, and the reproduction still stopped: a unit signed just before the crash is in no log but its creator's. So the intact
 units are replayed too, and those behind the damaged one wait until peers have supplied it. The state records which damage has
-been handled. Signing at once was rejected: the damage may have destroyed other safety records, so it is right only when peers
-cannot help.
+been handled, and keeps the intact safety records that follow it. Signing at once was rejected: the damage may have destroyed
+other safety records, so it is right only when peers cannot help.
 
 **Test:** `SyncPointTest.keepsTheSigningRecordBeforeAStaleTail` and `marksTheSigningRecordOnlyIfItFollowsAllDamage`, which failed
 without the fix. `DamagedLogsTest`, which failed with the first attempt. The reproduction passes with a stale tail, and after the

@@ -14,4 +14,4 @@ block and its signature, merges them with the valid blocks of the existing file,
 `importMergesTheValidBlocksOfACopy`. The reproduction passes.
 
 **Cost:** An import is slower than a file copy, because it hashes every block. Files that an operator copies in by hand still
-bypass it.
+bypass it, although retention deletes no original that differs from them.

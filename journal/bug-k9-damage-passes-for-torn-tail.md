@@ -14,7 +14,8 @@ older ones keep the old rule. One fsync cannot suffice: a sync point written bef
 
 **Test:** `SyncPointTest.detectsAnErasedSectorOfTheLastAcknowledgedWriteAfterAPowerLoss` and
 `detectsAnErasedSectorWhileTheSyncPointIsDamagedToo`, which failed without the fix. The reproduction reverts the sync point
-unconditionally; an adapted copy does so only if no fsync has followed it. It passes.
+unconditionally; an adapted copy does so only if no fsync has followed it, which with the fix is never, and requires the damage
+warning. It passes.
 
 **Cost:** A second `fdatasync` per acknowledgement. In three alternating runs of `StoreBenchmark DIRECTORY 600 134217728` on a
 heavily loaded machine, the median write and sync of a round went from 5.9, 7.3 and 5.3 ms to 7.4, 8.2 and 7.7 ms, and durable

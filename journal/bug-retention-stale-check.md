@@ -12,8 +12,10 @@ running check may pause for 30 s, because a fixed age would never let a slow vol
 the deletion, a few seconds, remains possible for any design.
 
 **Test:** `ArchiveTest.checksACopyAgainIfRetentionHasPausedSinceItsCheck`, which failed without the fix. The reproduction passes.
-`ArchiveCheckRateTest.spreadsChecksOverTicks` relied on reading ahead with 1 MiB of excess; it now has 60 MiB, and the same
-limits.
+`ArchiveCheckRateTest.spreadsChecksOverTicks` relied on reading ahead with 1 MiB of excess; it now has a segment of 62 MiB to
+check, and the same limits. A reviewing tester (a model) then noted that a hung read renewed the result, and that a forged
+signature passed. The check now starts over after such a read, and compares each checkpoint with the original;
+`repeatsACheckThatAHungReadHasInterrupted` and `removesNoBlockWhoseCopyHasAnotherCheckpoint` failed before that.
 
 **Cost:** A removal starts when its check ends, by the rate about 4 s later for a full segment, so the directory exceeds
 `retention_bytes` by that much load. Every archived block is hashed once more. Neither was measured.

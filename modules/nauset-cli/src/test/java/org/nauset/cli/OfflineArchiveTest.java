@@ -11,6 +11,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
@@ -90,16 +92,39 @@ class OfflineArchiveTest extends OfflineTestBase {
         runCommand("audit", "verify", data).assertFailure("problem_count=1");
     }
 
-    @Test
-    void rejectsALogWhoseLastBlockIsDamaged() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void rejectsALogWhoseLastBlockIsDamaged(int startCount) throws Exception {
         Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN);
         Path segment = data.resolve(FileKind.SEGMENT.formatName(1));
         byte[] content = Files.readAllBytes(segment);
         content[content.length - 10] ^= 1;
         Files.write(segment, content);
+        for (int index = 0; index < startCount; index++) {
+            TestLog.writeBlocks(data, List.of());
+        }
 
         runCommand("export", data).assertFailure("the end of the order is unknown");
         runCommand("audit", "verify", data).assertFailure("problem_count=1");
+    }
+
+    @Test
+    void exportsNothingFromAnArchiveThatHasOnlyItsMarker() throws Exception {
+        Path archive = directory.resolve("archive");
+        LogStore.initializeArchive(createSettings(archive));
+
+        runCommand("export", archive).assertFailure("the end of the order is unknown");
+    }
+
+    @Test
+    void importOmitsTheUnfinishedFileOfADataDirectory() throws IOException {
+        StoreSettings settings = createSettings(directory.resolve("archive"));
+        LogStore.initializeArchive(settings);
+        LogReader source =
+                LogReader.open(settings, List.of(new LocalDisk(TestLog.writeBlocks(directory.resolve("data"), CHAIN))));
+
+        assertThat(new ArchiveImport(settings, source, _ -> true).readFileNumbers())
+                .isEqualTo(LongRanges.of(0, 2));
     }
 
     @Test

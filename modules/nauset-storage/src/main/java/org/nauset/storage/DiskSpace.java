@@ -2,6 +2,7 @@ package org.nauset.storage;
 
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.StoreTasks;
 import org.slf4j.Logger;
@@ -12,6 +13,8 @@ import org.slf4j.LoggerFactory;
  * until half as much again is free, so that a validator at the limit does not alternate between the two states.
  */
 final class DiskSpace {
+    private record WaitingAction(long minFreeBytes, Runnable action) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
 
     private final Disk disk;
@@ -20,6 +23,7 @@ final class DiskSpace {
     private final AtomicBoolean isMeasuring = new AtomicBoolean();
     private volatile long freeBytes;
     private volatile boolean isFull;
+    private volatile @Nullable WaitingAction waitingAction;
 
     DiskSpace(Disk disk, StoreTasks tasks, long reserveBytes) throws IOException {
         this.disk = disk;
@@ -42,8 +46,23 @@ final class DiskSpace {
             tasks.retryWaitingTasks();
             tasks.submitMeasurement(() -> {
                 measureSpace();
+                runWaitingAction();
                 isMeasuring.set(false);
             });
+        }
+    }
+
+    /** Call it before the first {@link #refreshState}. */
+    void runOnceWithFreeSpace(long minFreeBytes, Runnable action) {
+        waitingAction = new WaitingAction(minFreeBytes, action);
+        runWaitingAction();
+    }
+
+    private void runWaitingAction() {
+        WaitingAction waiting = waitingAction;
+        if (waiting != null && freeBytes >= waiting.minFreeBytes()) {
+            waitingAction = null;
+            waiting.action().run();
         }
     }
 

@@ -1,6 +1,7 @@
 package org.nauset.storage;
 
 import com.google.common.io.Closer;
+import com.google.common.math.LongMath;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -334,6 +335,11 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     /** The free space at the latest maintenance. Thread-safe, without disk access. */
     public long getFreeDiskBytes() {
         return diskSpace.getFreeBytes();
+    }
+
+    /** Runs action now, or later on the index executor, when spareBytes more than min_free_disk_bytes are free. */
+    void runOnceWithFreeSpace(long spareBytes, Runnable action) {
+        diskSpace.runOnceWithFreeSpace(LongMath.saturatedAdd(settings.minFreeDiskBytes(), spareBytes), action);
     }
 
     /** True if the validator should refuse submissions. Thread-safe, without disk access. */

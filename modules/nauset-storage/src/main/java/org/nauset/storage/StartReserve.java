@@ -19,7 +19,7 @@ public final class StartReserve {
 
     private StartReserve() {}
 
-    /** Opens the store like {@link LogStore#open}. On a full disk it deletes the file first, and otherwise it creates it. */
+    /** Opens the store like {@link LogStore#open}. On a full disk it deletes the file first, and creates it when there is space. */
     public static LogStore openStore(Disk disk, StoreSettings settings, StoreExecutors executors) {
         runChange(disk, () -> {
             if (disk.getFreeBytes() < FILE_BYTES) {
@@ -27,9 +27,7 @@ public final class StartReserve {
             }
         });
         LogStore store = LogStore.open(disk, settings, executors);
-        if (store.getFreeDiskBytes() - 2L * FILE_BYTES > settings.minFreeDiskBytes()) {
-            runChange(disk, () -> writeFile(disk));
-        }
+        store.runOnceWithFreeSpace(2L * FILE_BYTES, () -> runChange(disk, () -> writeFile(disk)));
         return store;
     }
 

@@ -12,28 +12,29 @@ class ArchiveCheckRateTest extends StoreTestBase {
 
     @Test
     void spreadsChecksOverTicks() {
-        // Half of this excess per second is below the lowest rate.
-        openStoreAboveLimit(60 * MIB);
+        // The check of the first segment lasts for all 20 ticks.
+        openStoreAboveLimit(MIB, 62 * MIB);
 
         LongSummaryStatistics tickBytes = measureReadBytesPerTick(20);
 
         assertThat(tickBytes.getMax()).isLessThan(8 * MIB);
         assertThat(tickBytes.getSum()).isBetween(60 * MIB, 70 * MIB);
+        fixture.advanceTime(500);
         assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(1);
     }
 
     @Test
     void raisesTheRateWithTheExcessOverRetentionBytes() {
-        openStoreAboveLimit(120 * MIB);
+        openStoreAboveLimit(120 * MIB, 32 * MIB);
 
         assertThat(measureReadBytesPerTick(5).getSum()).isBetween(27 * MIB, 38 * MIB);
     }
 
     /** Archives about 130 MiB, and restarts with a retention limit that the data directory exceeds by excessBytes. */
-    private void openStoreAboveLimit(long excessBytes) {
+    private void openStoreAboveLimit(long excessBytes, long segmentBytes) {
         TestLedger ledger = new TestLedger(1, 20, 12, 30_000);
         StoreSettings settings =
-                initializeArchive(StoreSettings.UNLIMITED_RETENTION).withSegmentBytes(32 * MIB);
+                initializeArchive(StoreSettings.UNLIMITED_RETENTION).withSegmentBytes(segmentBytes);
         fixture = new TestStore(dataDisk, settings, ledger);
         fixture.runRounds(1, 220);
         long retentionBytes = fixture.getStore().getUsedBytes() - excessBytes;

@@ -1,9 +1,9 @@
 package org.nauset.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,12 +19,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.HistoryGaps;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.file.FileBuilder;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.log.BlockRecords;
 
 class ArchiveTest extends StoreTestBase {
     private static final String THIRD_FILE = "00000000/000000000002.blocks";
@@ -240,6 +247,62 @@ class ArchiveTest extends StoreTestBase {
     }
 
     @Test
+    void removesNoBlockWhoseCopyHasAnotherCheckpoint() throws IOException {
+        StoreSettings settings = initializeArchive(1);
+        openStore(settings);
+        fixture.runRounds(1, 60);
+        byte[] original = Files.readAllBytes(archiveDisk.directory.resolve(THIRD_FILE));
+        StoreFiles files = StoreFiles.createForBlockFiles(archiveDisk, settings);
+        FileBuilder builder = files.createBuilder(FileKind.BLOCKS, 2);
+        for (long height : files.getFileHeights(2)) {
+            CertifiedBlock block = fixture.ledger.getBlock(height);
+            byte[] signature = block.checkpoint().signature().toByteArray();
+            signature[0] ^= 1;
+            BlockRecords.BlockContent forged = new BlockRecords.BlockContent(
+                    new Checkpoint(block.getHeader(), Bytes.wrap(signature)),
+                    block.batch(),
+                    block.records(),
+                    block.entries());
+            builder.addRecord(RecordType.WHOLE_BLOCK, writer -> BlockRecords.writeWholeBlock(forged, writer));
+        }
+        builder.addRecord(RecordType.SEAL, LongRanges.EMPTY::write);
+        files.publishFile(builder);
+        fixture.runRounds(61, 300);
+
+        assertThat(getArchiveStatus().problem()).contains("height=20", "import-archive");
+        assertThat(getArchiveStatus().lagBlockCount()).isEqualTo(1);
+        fixture.assertStored(1, 300);
+
+        Files.write(archiveDisk.directory.resolve(THIRD_FILE), original);
+        fixture.runRounds(301, 330);
+        assertThat(getArchiveStatus().problem()).isNull();
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(100);
+    }
+
+    @Test
+    void repeatsACheckThatAHungReadHasInterrupted() {
+        // The first segment, and so the first check, includes the third file.
+        openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION).withSegmentBytes(100_000));
+        fixture.runRounds(1, 250);
+        openStore(TestStore.SETTINGS.withRetention(1, archiveDisk));
+        AtomicBoolean hasHung = new AtomicBoolean();
+        archiveDisk.readFault = (name, _, _) -> {
+            if (name.equals(THIRD_FILE) && !hasHung.getAndSet(true)) {
+                fixture.getExecutors().isArchiveHung = true;
+                fixture.advanceTime(40_000);
+                fixture.getExecutors().isArchiveHung = false;
+                assertThatNoException().isThrownBy(() -> archiveDisk.flipPayloadBit(fixture.ledger.getBlock(5)));
+            }
+            return false;
+        };
+        fixture.runRounds(251, 280);
+
+        assertThat(hasHung).isTrue();
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(30);
+        fixture.assertStored(1, 280);
+    }
+
+    @Test
     void servesFilesThatAreAddedBelowTheFirstConfiguredHeight() throws IOException {
         openStore(initializeArchive(1));
         fixture.runRounds(1, 200);
@@ -262,12 +325,12 @@ class ArchiveTest extends StoreTestBase {
         fixture.runRounds(1, 60);
         Path file = archiveDisk.directory.resolve(THIRD_FILE);
         Path original = Files.createLink(directory.resolve("original"), file);
-        archiveDisk.readFault =
-                (name, offset, _) -> name.equals(THIRD_FILE) && offset < unreadableBytes && isSameFile(file, original);
+        archiveDisk.readFault = (name, offset, _) ->
+                name.equals(THIRD_FILE) && offset < unreadableBytes && archiveDisk.isSameFile(name, original);
         fixture.advanceTime(2 * SCRUB_MILLIS);
         fixture.runRounds(61, 100);
 
-        assertThat(isSameFile(file, original)).isFalse();
+        assertThat(Files.isSameFile(file, original)).isFalse();
         assertThat(getArchiveStatus().problem()).isNull();
         assertReadableOffline(99, archiveDisk);
     }
@@ -477,13 +540,5 @@ class ArchiveTest extends StoreTestBase {
     private void mountArchive(Path volume) throws IOException {
         Files.delete(archiveDisk.directory);
         Files.move(volume, archiveDisk.directory);
-    }
-
-    private static boolean isSameFile(Path first, Path second) {
-        try {
-            return Files.isSameFile(first, second);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
     }
 }

@@ -264,6 +264,20 @@ class RepairTest extends StoreTestBase {
     }
 
     @Test
+    void startsDespiteABadSectorInASegmentOfOnePage() throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 20);
+        fixture.restartStore();
+        String name = dataDisk.listNames(".log").getLast();
+        assertThat(Files.size(dataDisk.directory.resolve(name))).isBetween(100L, 4096L);
+        dataDisk.readFault = (readName, _, _) -> readName.equals(name);
+        fixture.restartStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).doesNotContainKey("signing");
+        fixture.assertStored(1, 20);
+    }
+
+    @Test
     void countsDamageThatAStartFinds() throws IOException {
         openStore(TestStore.SETTINGS);
         fixture.runRounds(1, 20);

@@ -41,6 +41,23 @@ class SyncPointTest extends StoreTestBase {
         fixture.assertStored(1, 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresTheBytesOfThePreparedSegment(boolean isUnreadable) throws IOException {
+        openStore(SETTINGS);
+        fixture.runRounds(1, 20);
+        fixture.close();
+        String name = dataDisk.listNames(".log").getLast();
+        Path original = Files.createLink(directory.resolve("original"), dataDisk.directory.resolve(name));
+        Files.write(original, new byte[SegmentFormat.FIRST_RECORD_OFFSET]);
+        dataDisk.readFault =
+                (readName, _, _) -> isUnreadable && readName.equals(name) && dataDisk.isSameFile(name, original);
+        fixture.openStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsEntry("signing", TestLedger.encodeLong(20));
+        assertThat(fixture.replayUnits(1)).hasSize(80);
+    }
+
     @Test
     void detectsAnErasedSectorOfTheLastAcknowledgedWriteAfterAPowerLoss() throws IOException {
         Path segment = dataDisk.directory.resolve(SEGMENT_NAME);
@@ -69,6 +86,19 @@ class SyncPointTest extends StoreTestBase {
         fixture.openStore();
 
         assertThat(fixture.getStore().getSafetyRecords()).doesNotContainKey("signing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheSafetyRecordsThatFollowDamage(boolean isStateDamaged) throws IOException {
+        openStore(SETTINGS);
+        fixture.runRounds(1, 20);
+        fixture.getStore().putSafetyRecord("fork/3", TestLedger.encodeLong(3));
+        fixture.close();
+        dataDisk.flipBit(SEGMENT_NAME, SegmentFormat.FIRST_RECORD_OFFSET + (isStateDamaged ? 20 : 10_000));
+        fixture.openStore();
+
+        assertThat(fixture.getStore().getSafetyRecords()).containsOnlyKeys("fork/3");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.nauset.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,6 +68,15 @@ final class TestDisk extends ForwardingDisk {
             }
         }
         throw new AssertionError("no file in directory=" + directory + " has a payload of height=" + block.getHeight());
+    }
+
+    /** Whether name is still the file that link was created for, and not a replacement on other sectors. */
+    boolean isSameFile(String name, Path link) {
+        try {
+            return Files.isSameFile(directory.resolve(name), link);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     void flipPayloadBit(CertifiedBlock block) throws IOException {

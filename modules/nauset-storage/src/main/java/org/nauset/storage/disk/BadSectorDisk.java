@@ -2,6 +2,7 @@ package org.nauset.storage.disk;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads a bad sector as invalid bytes, so that a scan loses only its records. A page counts as bad only if it keeps failing while
- * another page of its file keeps succeeding. Every other read error is thrown, because it may be an outage of the whole disk.
+ * another page of its file, or of another segment if it is the only one, keeps succeeding. Every other read error is thrown, because it may be an outage of the whole disk.
  */
 public final class BadSectorDisk extends ForwardingDisk {
     private record Page(String name, long offset) {}
@@ -26,6 +27,9 @@ public final class BadSectorDisk extends ForwardingDisk {
 
     /** Neither the start of a record nor an unwritten range. */
     private static final byte INVALID_BYTE = -1;
+
+    /** Every start leaves a segment of one page. */
+    private static final String SEGMENT_SUFFIX = ".log";
 
     private final Set<Page> badPages = ConcurrentHashMap.newKeySet();
 
@@ -69,15 +73,11 @@ public final class BadSectorDisk extends ForwardingDisk {
     }
 
     private Bytes readPage(Page page, DiskFile file) throws IOException {
-        long lastPageOffset = (file.getSize() - 1) / PAGE_BYTES * PAGE_BYTES;
-        long otherOffset = page.offset() == 0 ? lastPageOffset : 0;
         for (int probeCount = 1; !badPages.contains(page); probeCount++) {
             try {
                 return file.read(page.offset(), PAGE_BYTES);
             } catch (IOException error) {
-                // A cached page would be readable during an outage too.
-                disk.evictCachedPages(page.name());
-                file.read(otherOffset, PAGE_BYTES);
+                readUncachedPage(chooseOtherPage(page, file.getSize()));
                 if (probeCount == PROBE_COUNT && badPages.add(page)) {
                     LOGGER.warn(
                             "In directory={}, file={} has a bad sector at offset={}", disk, page.name(), page.offset());
@@ -87,5 +87,27 @@ public final class BadSectorDisk extends ForwardingDisk {
         byte[] content = new byte[PAGE_BYTES];
         Arrays.fill(content, INVALID_BYTE);
         return Bytes.wrap(content);
+    }
+
+    /** Returns page itself if there is no other, so that its error is thrown. */
+    private Page chooseOtherPage(Page page, long fileBytes) throws IOException {
+        if (fileBytes > PAGE_BYTES || !page.name().endsWith(SEGMENT_SUFFIX)) {
+            return new Page(page.name(), page.offset() == 0 ? (fileBytes - 1) / PAGE_BYTES * PAGE_BYTES : 0);
+        }
+        int prefixLength = page.name().lastIndexOf('/') + 1;
+        return disk.listFiles(page.name().substring(0, Math.max(0, prefixLength - 1))).stream()
+                .map(name -> page.name().substring(0, prefixLength) + name)
+                .filter(name -> name.endsWith(SEGMENT_SUFFIX) && !name.equals(page.name()))
+                .min(Comparator.naturalOrder())
+                .map(name -> new Page(name, 0))
+                .orElse(page);
+    }
+
+    /** A cached page would be readable during an outage too. */
+    private void readUncachedPage(Page page) throws IOException {
+        disk.evictCachedPages(page.name());
+        try (DiskFile file = disk.openForReading(page.name())) {
+            file.read(page.offset(), PAGE_BYTES);
+        }
     }
 }

@@ -140,6 +140,9 @@ public final class Archive {
         String problem = timedReads.hasAbandonedRead()
                 ? "a read has not returned within timeoutMillis=" + TimedReads.TIMEOUT_MILLIS
                 : loop.findProblem();
+        if (problem == null && current != null) {
+            problem = current.releaseCheck().findProblem();
+        }
         LongRanges unarchivedHeights = current == null ? data.getTiers().getHeights() : findUnarchivedHeights(current);
         return new HistoryStatus.ArchiveStatus(
                 problem, unarchivedHeights.countValues(), freeBytes, integrity.getStatus());

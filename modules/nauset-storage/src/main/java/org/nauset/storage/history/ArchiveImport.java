@@ -42,8 +42,10 @@ public final class ArchiveImport {
         files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
     }
 
+    /** Omits the unfinished last file of a data directory, because a published file claims that the chain has passed it. */
     public LongRanges readFileNumbers() {
-        return source.readStoredHeights().divideValues(fileBlockCount);
+        long endNumber = (source.readLastExpectedHeight() + 1) / fileBlockCount;
+        return source.readStoredHeights().divideValues(fileBlockCount).intersect(LongRanges.of(0, endNumber - 1));
     }
 
     public FileResult importFile(long number) throws IOException {

@@ -1,10 +1,14 @@
 package org.nauset.storage.history;
 
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and hashes the archive's copies of the blocks that retention is about to remove. It runs only while retention waits,
@@ -13,6 +17,8 @@ import org.nauset.storage.log.BlockRecords.BlockContent;
 final class ReleaseCheck {
     /** The copies up to height are intact, and the check reached it at checkedMillis. */
     private record Progress(long height, long checkedMillis) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseCheck.class);
 
     /** Lets one plan remove several small files. */
     private static final int CHECK_AHEAD_BLOCK_COUNT = 256;
@@ -40,6 +46,7 @@ final class ReleaseCheck {
     private volatile long requestedHeight;
 
     private volatile Progress progress = new Progress(0, 0);
+    private volatile long conflictingHeight;
     private boolean isRunning;
 
     ReleaseCheck(HistoryContext context, DataBlocks data, BlockFiles archiveFiles) {
@@ -79,21 +86,37 @@ final class ReleaseCheck {
         for (int checkCount = 0; checkCount < MAX_CHECKS_PER_STEP; checkCount++) {
             long nextHeight = dataHeights.findNext(progress.height() + 1);
             if (nextHeight == LongRanges.NONE || nextHeight > lastHeight) {
-                return finishCheck(lastHeight);
+                advanceProgress(lastHeight);
+                return finishCheck();
             }
             if (!rateLimiter.hasTokens(stepNanos)) {
                 return false;
             }
             if (!checkBlock(nextHeight)) {
-                return finishCheck(nextHeight - 1);
+                return finishCheck();
             }
-            progress = new Progress(nextHeight, context.nowMillis);
+            advanceProgress(nextHeight);
         }
         return true;
     }
 
-    private boolean finishCheck(long height) {
-        progress = new Progress(height, context.nowMillis);
+    /** Why a copy blocks retention although it is readable, or null. */
+    @Nullable
+    String findProblem() {
+        long height = conflictingHeight;
+        return height == 0
+                ? null
+                : "the archive's block at height=" + height
+                        + " has another checkpoint than the data directory's; run `nauset validator import-archive` with the data directory";
+    }
+
+    /** After a read that has hung, the earlier results are too old. */
+    private void advanceProgress(long height) {
+        long nowMillis = context.nowMillis;
+        progress = new Progress(nowMillis - progress.checkedMillis() > MAX_PAUSE_MILLIS ? 0 : height, nowMillis);
+    }
+
+    private boolean finishCheck() {
         requestedHeight = 0;
         isRunning = false;
         return false;
@@ -101,7 +124,7 @@ final class ReleaseCheck {
 
     private boolean checkBlock(long height) {
         BlockContent block = archiveFiles.getTier().readBlock(height, BlockRecords::readVerifiedContent);
-        if (block == null) {
+        if (block == null || !matchesOriginal(block)) {
             return false;
         }
         long excessBytes = data.getUsedBytes() - context.settings.retentionBytes();
@@ -113,5 +136,19 @@ final class ReleaseCheck {
             archiveFiles.getIndex().getFiles().evictDataFile(number);
         }
         return true;
+    }
+
+    /** The store cannot verify a signature, but the validator has verified the original's, and each header has only one. */
+    private boolean matchesOriginal(BlockContent copy) {
+        long height = copy.getHeight();
+        Checkpoint original = data.getTiers().readBlock(height, BlockRecords::readCheckpoint);
+        boolean isMatch = original == null || original.equals(copy.checkpoint());
+        if (!isMatch && conflictingHeight != height) {
+            conflictingHeight = height;
+            LOGGER.warn("Retention waits, because {}", findProblem());
+        } else if (isMatch && conflictingHeight == height) {
+            conflictingHeight = 0;
+        }
+        return isMatch;
     }
 }

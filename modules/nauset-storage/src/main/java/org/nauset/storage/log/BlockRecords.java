@@ -120,6 +120,15 @@ public final class BlockRecords {
         return new BlockContent(readBlock(cursor, row));
     }
 
+    /** Reads only the block's own record. */
+    public static Checkpoint readCheckpoint(LogCursor cursor, BlockRow row) throws IOException {
+        return runDecoder(
+                cursor,
+                row,
+                () -> Checkpoint.read(
+                        new ByteReader(cursor.readRecord(row.location()).getBody())));
+    }
+
     /** Reads a block without hashing it. */
     public static BlockContent readContent(LogCursor cursor, BlockRow row) throws IOException {
         return runDecoder(cursor, row, () -> decodeContent(cursor, row, cursor.readRecord(row.location())));

@@ -3,6 +3,8 @@ package org.nauset.storage.log;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.SafetyRecordKeys;
@@ -48,10 +50,11 @@ public final class FileScan {
     private long maxUnitRound;
     private long damageEndOffset;
 
-    /** Null from each damaged record until the next state record, because a safety record may be lost. */
+    /** The newest state record, with the intact safety records after it. */
     private @Nullable LogState state;
 
-    private @Nullable LogState stateBeforeDamage;
+    /** The intact safety records, while damage has hidden the state before them. */
+    private final Map<String, Bytes> recordsWithoutState = new TreeMap<>();
 
     /** The newest signing record, unless damage follows it. */
     private @Nullable Bytes signingRecord;
@@ -93,9 +96,14 @@ public final class FileScan {
         return end;
     }
 
-    /** The state after the last record or, if damage hides that, before the first damage. Null if there is none. */
+    /** The newest intact state, with the intact safety records after it. Null if there is none. */
     public @Nullable LogState getState() {
-        return state != null ? state : stateBeforeDamage;
+        return state;
+    }
+
+    /** If there is no intact state, the safety records to add to an earlier segment's. */
+    public Map<String, Bytes> getRecordsWithoutState() {
+        return recordsWithoutState;
     }
 
     /** The last signing record of this file, or null if there is none or damage may have destroyed a later one. */
@@ -149,9 +157,10 @@ public final class FileScan {
                     signingRecord = state.safetyRecords().get(SafetyRecordKeys.SIGNING_KEY);
                 }
                 case SAFETY -> {
-                    LogState target = state != null ? state : LogState.createEmpty(number);
-                    target.readSafetyRecord(new ByteReader(record.getBody()));
-                    signingRecord = target.safetyRecords().getOrDefault(SafetyRecordKeys.SIGNING_KEY, signingRecord);
+                    LogState update = LogState.createEmpty(number);
+                    update.readSafetyRecord(new ByteReader(record.getBody()));
+                    (state != null ? state.safetyRecords() : recordsWithoutState).putAll(update.safetyRecords());
+                    signingRecord = update.safetyRecords().getOrDefault(SafetyRecordKeys.SIGNING_KEY, signingRecord);
                 }
                 case UNIT -> maxUnitRound = Math.max(maxUnitRound, UnitRecords.readRound(record));
                 case SEAL -> end = End.SEAL;
@@ -177,10 +186,7 @@ public final class FileScan {
     }
 
     private void recordDamage(long endOffset) {
-        if (damageEndOffset == 0) {
-            stateBeforeDamage = state;
-        }
-        state = null;
+
         signingRecord = null;
         damageEndOffset = endOffset;
     }

@@ -45,13 +45,19 @@ public record LogTail(NavigableMap<Long, FileScan> scans, LogState state, long s
                 case TAIL -> false;
             };
         }
+        Map<String, Bytes> laterRecords = new TreeMap<>();
+        LogState state = null;
         for (number = scans.lastKey(); number != LongRanges.NONE; number = numbers.findPrevious(number - 1)) {
-            LogState state = getScan(files, scans, number).getState();
+            FileScan scan = getScan(files, scans, number);
+            state = scan.getState();
             if (state != null) {
-                return new LogTail(scans, state, number);
+                break;
             }
+            scan.getRecordsWithoutState().forEach(laterRecords::putIfAbsent);
         }
-        return new LogTail(scans, LogState.createEmpty(numbers.getFirst()), 0);
+        state = state != null ? state : LogState.createEmpty(numbers.getFirst());
+        state.safetyRecords().putAll(laterRecords);
+        return new LogTail(scans, state, Math.max(0, number));
     }
 
     /** The newest segment of the log, or 0. */
@@ -77,7 +83,7 @@ public record LogTail(NavigableMap<Long, FileScan> scans, LogState state, long s
         return scan != null && scan.getEnd() == FileScan.End.TAIL ? scan.getTable() : null;
     }
 
-    FileScan getScan(StoreFiles files, long number) throws IOException {
+    public FileScan getScan(StoreFiles files, long number) throws IOException {
         return getScan(files, scans, number);
     }
 
@@ -88,9 +94,11 @@ public record LogTail(NavigableMap<Long, FileScan> scans, LogState state, long s
 
     private static boolean hasSyncPoint(StoreFiles files, long number) throws IOException {
         try (RecordFile file = files.openFile(FileKind.SEGMENT, number)) {
-            // A damaged one may have covered the segment's records.
-            return SegmentFormat.readSyncPoint(file) > 0
-                    || (!SegmentFormat.hasValidSyncPoint(file) && file.getSize() > SegmentFormat.FIRST_RECORD_OFFSET);
+            // Whatever the bytes of a file without records, only its predecessor's seal makes it a part of the log. In
+            // any other
+            // file, a damaged sync point may have covered the records.
+            return file.getSize() > SegmentFormat.FIRST_RECORD_OFFSET
+                    && (SegmentFormat.readSyncPoint(file) > 0 || !SegmentFormat.hasValidSyncPoint(file));
         }
     }
 }

@@ -39,7 +39,7 @@ final class StoredSource implements ExportSource {
     @Override
     public long findEndPosition() {
         long nextHeight = Math.max(0, heights.getLast()) + 1;
-        if (nextHeight <= reader.readLastExpectedHeight()) {
+        if (heights.isEmpty() || nextHeight <= reader.readLastExpectedHeight()) {
             throw new CommandException("the end of the order is unknown, because the blocks from height=" + nextHeight
                     + " are damaged or missing; give --to or --to-time");
         }

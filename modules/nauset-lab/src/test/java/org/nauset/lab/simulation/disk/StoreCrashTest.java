@@ -187,6 +187,12 @@ class StoreCrashTest {
             }
             assertThat(store.getSafetyRecords()).containsKey("signing");
             assertThat(store.getArchive().getFirstRetainedHeight()).isGreaterThan(1);
+
+            assertThat(disk.listAllFiles()).doesNotContain("reserve");
+            disk.setCapacityBytes(Long.MAX_VALUE);
+            store.runMaintenance(1000);
+            executors.runAllTasks();
+            assertThat(disk.listAllFiles()).contains("reserve");
         }
     }
 

@@ -165,7 +165,8 @@ final class Session implements AutoCloseable {
             replayedOrdinal = counters.nextOrdinal;
             replayDeadlineNanos = System.nanoTime() + REPLAY_STALL_TIMEOUT.toNanos();
         }
-        return (counters.nextOrdinal >= history.nextOrdinal() || replayDeadlineNanos - System.nanoTime() <= 0)
+        return (counters.nextOrdinal >= history.nextOrdinal()
+                        || (replayDeadlineNanos - System.nanoTime() <= 0 && !canSkipReceipts(history)))
                 && !isWaitingForActivation();
     }
 
@@ -208,7 +209,8 @@ final class Session implements AutoCloseable {
         try {
             return link.takeReceipts(maxCount);
         } catch (ClientException error) {
-            if (error.getCode() == ErrorCode.PRUNED && skipPrunedReceipts(history)) {
+            // The history of an active session is older than its rows, so the next session's discovery decides.
+            if (error.getCode() == ErrorCode.PRUNED && (phase == Phase.ACTIVE || skipPrunedReceipts(history))) {
                 journal.commitChanges();
                 throw new ClientException(
                         ErrorCode.UNAVAILABLE, error.getError().getMessage());
@@ -217,24 +219,35 @@ final class Session implements AutoCloseable {
         }
     }
 
-    /** Continues at the end of history if pending rows account for every receipt up to there. Their outcomes stay unknown. */
-    private boolean skipPrunedReceipts(GatewayStart history) throws SQLException {
-        List<PendingKey> decidedKeys = new ArrayList<>();
-        List<PendingKey> taggedKeys = new ArrayList<>();
-        for (PendingKey pending : table.listKeys()) {
-            if (isFinal(pending.binding.sequence(), history)) {
-                decidedKeys.add(pending);
-            }
-            if (pending.hasOpenKeyTag && isFinal(pending.getLowestOpenSequence(), history)) {
-                taggedKeys.add(pending);
-            }
-        }
+    /** Whether pending rows account for every receipt up to the end of history. */
+    private boolean canSkipReceipts(GatewayStart history) {
         long missingCount = history.nextOrdinal() - counters.nextOrdinal;
-        if (missingCount <= 0
-                || missingCount != decidedKeys.size() + taggedKeys.size()
-                || history.nextSequence() > counters.nextSequence) {
+        return missingCount > 0
+                && missingCount
+                        == listDecidedKeys(history).size()
+                                + listTaggedKeys(history).size()
+                && history.nextSequence() <= counters.nextSequence;
+    }
+
+    private List<PendingKey> listDecidedKeys(GatewayStart history) {
+        return table.listKeys().stream()
+                .filter(pending -> isFinal(pending.binding.sequence(), history))
+                .toList();
+    }
+
+    private List<PendingKey> listTaggedKeys(GatewayStart history) {
+        return table.listKeys().stream()
+                .filter(pending -> pending.hasOpenKeyTag && isFinal(pending.getLowestOpenSequence(), history))
+                .toList();
+    }
+
+    /** Continues at the end of history if {@link #canSkipReceipts}. The outcomes of those rows stay unknown. */
+    private boolean skipPrunedReceipts(GatewayStart history) throws SQLException {
+        if (!canSkipReceipts(history)) {
             return false;
         }
+        List<PendingKey> decidedKeys = listDecidedKeys(history);
+        List<PendingKey> taggedKeys = listTaggedKeys(history);
         taggedKeys.forEach(pending -> pending.hasOpenKeyTag = false);
         journal.updatePendingRows(taggedKeys.stream().map(PendingKey::toRow).toList());
         journal.removePendingRows(

@@ -374,6 +374,42 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         assertOrderedOnce(1);
     }
 
+    /** With a validator down, PRUNED takes longer than the stall after which the fence is otherwise sent. */
+    @Test
+    void journalSurvivesAStopWhileItsPrunedReceiptIsInDoubt() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.WITHHOLD);
+        submitKeys(first, 0, 1);
+        waitUntil(() -> listOrderedPayloads().size() == 1);
+        first.close();
+        setBehavior(Behavior.HONEST);
+        pruneHistory();
+        cluster.getValidator(3).crash();
+        int entryCount = cluster.getLedger().getEntries().size();
+
+        startTimeout = Duration.ZERO;
+        DurableGateway second = openGateway(getJournal("a"), 0);
+        waitUntil(() -> cluster.getLedger().getEntries().size() > entryCount);
+        second.close();
+
+        assertRefused(openActiveGateway("a").submit("k0", createPayload(0)), ErrorCode.PRUNED);
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void replayOfAPendingKeyLeavesAValidatorThatWithholdsTheReceipts() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.WITHHOLD);
+        submitKeys(first, 0, 1);
+        waitUntil(() -> listOrderedPayloads().size() == 1);
+        first.close();
+        setBehavior(Behavior.HONEST);
+        cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
+
+        payKeys(openActiveGateway("a"), 0, 2);
+        assertOrderedOnce(2);
+    }
+
     @Test
     void prunedReceiptCostsOnlyItsOwnKey() throws Exception {
         DurableGateway first = openActiveGateway("a");

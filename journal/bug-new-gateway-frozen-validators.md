@@ -12,3 +12,5 @@ Validators that are starting have refused connections before, and keep the slow 
 **Test.** `SilentLinkTest.getsAReceiptInTimeAlthoughItsFirstFiveValidatorsAreFrozen`, which failed without the fix.
 
 **Cost.** Up to seven handshakes per new gateway if validators accept connections but are slow to answer.
+
+**Reproduction.** It failed six of six runs on three saturated cores, with 7 to 40 s. On twelve cores of its own it passed three of three, with at most 2.1 s.

@@ -35,4 +35,4 @@ median finality rose from about 0.3 s to 1.8 s, and its p99 was 5.0 s, at a load
 
 **Not every run passes.** With the final code, two of three runs passed, with a median finality of 3.3 to 4.1 s. The third had receipts up to 6.7 s early. One run
 with a delay of 2.7 s, before the last change, had up to 8.9 s. Two clusters and their proxies then shared four cores of a busy machine, so the slow validator's real delay
-may have exceeded 3 s. That was not measured, and the runs were not repeated on an idle machine.
+may have exceeded 3 s. That was not measured. Three later runs on twelve cores of their own passed, with worst lags of 708, 945 and 927 ms.

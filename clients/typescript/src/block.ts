@@ -24,6 +24,7 @@ export interface BlockHeader {
   entryCount: number;
   payloadBytes: bigint;
   entryRoot: Buffer;
+  batchDigest: Buffer;
   timestampMillis: bigint;
 }
 
@@ -124,7 +125,7 @@ class PartialBlock {
     const { header, entries } = this;
     for (const reader = new ByteReader(encoded); reader.hasRemaining();) {
       const fields = reader.readFixedBytes(ENTRY_FIELDS_BYTES);
-      const payload = reader.readFixedBytes(reader.readInteger(4));
+      const payload = reader.readBytes();
       this.payloadBytes += BigInt(payload.length);
       if (entries.length === header.entryCount || this.payloadBytes > header.payloadBytes) {
         throw new VerificationError(`the entries at height=${header.height} exceed their header`);

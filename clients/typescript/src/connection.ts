@@ -13,8 +13,15 @@ import {
   verifyReceipts,
 } from "./block.js";
 import { type Credentials, EntryKind } from "./credentials.js";
-import { type CursorHint, type GatewayCursor, selectCursor, waitForQuorum } from "./cursor.js";
+import { type CursorSource, type GatewayCursor, findCursor } from "./cursor.js";
 import { VerificationError } from "./encoding.js";
+import {
+  type Committee,
+  type CommitteeMember,
+  createGenesisCommittee,
+  getGenesisMember,
+  verifyEpochProof,
+} from "./epoch.js";
 import type { Genesis } from "./genesis.js";
 import { EnvelopeOutcome } from "./outcome.js";
 import { fetchCertificate, verifyEndorsement } from "./tls.js";
@@ -25,6 +32,8 @@ const SERVICE = loadSync(PROTO_FILE, LOADER_OPTIONS)["nauset.v1.Nauset"] as Serv
 const DEFAULT_TIMEOUT_MILLIS = 30_000;
 const PROBE_TIMEOUT_MILLIS = 10_000;
 const LOOKUP_INTERVAL_MILLIS = 1_000;
+/** How long a validator outside the first quorum has to prove that the quorum's committee has been replaced. */
+const EPOCH_PROOF_TIMEOUT_MILLIS = 2_000;
 
 interface SubmitResponse {
   results: { error: { code: string; message: string; retryDelayMillis: number } | null }[];
@@ -60,8 +69,19 @@ export class ValidatorConnection {
     address = genesis.getMember(validatorIndex).client_address,
     signal?: AbortSignal,
   ): Promise<ValidatorConnection> {
+    const member = { ...getGenesisMember(genesis, validatorIndex), clientAddress: address };
+    return ValidatorConnection.openMember(genesis, credentials, 0, member, signal);
+  }
+
+  private static async openMember(
+    genesis: Genesis,
+    credentials: Credentials,
+    epoch: number,
+    { memberIndex: validatorIndex, clientAddress: address, validatorKey }: CommitteeMember,
+    signal?: AbortSignal,
+  ): Promise<ValidatorConnection> {
     const certificate = await fetchCertificate(address, DEFAULT_TIMEOUT_MILLIS, signal);
-    verifyEndorsement(genesis, validatorIndex, certificate);
+    verifyEndorsement(genesis, validatorIndex, certificate, validatorKey);
     const channelCredentials = grpc.credentials.createSsl(Buffer.from(certificate.toString()), null, null, {
       checkServerIdentity: (_host, presented) =>
         presented.raw.equals(certificate.raw) ? undefined : new VerificationError("the certificate has changed"),
@@ -69,37 +89,29 @@ export class ValidatorConnection {
     // TLS forbids an IP address as the server name, and the name is not checked.
     const client = new grpc.Client(address, channelCredentials, { "grpc.ssl_target_name_override": "nauset" });
     const metadata = new grpc.Metadata();
-    metadata.set("nauset-token-bin", credentials.signToken(genesis.clusterId, validatorIndex));
+    const isGenesisKey =
+      validatorIndex < genesis.document.members.length &&
+      getGenesisMember(genesis, validatorIndex).validatorKey.equals(validatorKey);
+    metadata.set(
+      "nauset-token-bin",
+      credentials.signToken(genesis.clusterId, validatorIndex, isGenesisKey ? undefined : validatorKey),
+    );
+    metadata.set("nauset-epoch", `${epoch}`);
     return new ValidatorConnection(genesis, credentials, validatorIndex, client, metadata);
   }
 
   /**
-   * For an application without a stored cursor. Asks a quorum, and tolerates f false answers: the (f + 1)-th highest is
-   * at most an honest one, and a higher one counts only with a verified receipt.
+   * For an application without a stored cursor. Follows the epoch proofs, asks a quorum of the newest committee, and
+   * tolerates f false answers.
    *
-   * @param addresses by validator index, in place of those in the genesis file
+   * @param addresses by validator index, in place of the committee's
    */
   async getGatewayCursor(addresses: Record<number, string> = {}): Promise<GatewayCursor> {
-    const abort = new AbortController();
-    setMaxListeners(0, abort.signal);
-    const requests = this.genesis.document.members.map(async (_member, index) => {
-      if (index === this.validatorIndex) {
-        return this.requestHint(abort.signal);
-      }
-      const connection = await ValidatorConnection.open(
-        this.genesis,
-        this.credentials,
-        index,
-        addresses[index],
-        abort.signal,
-      );
-      return connection.requestHint(abort.signal).finally(() => connection.close());
-    });
-    try {
-      return selectCursor(await waitForQuorum(requests), this.genesis.document.members.length);
-    } finally {
-      abort.abort();
+    let result: GatewayCursor | Committee = createGenesisCommittee(this.genesis);
+    while ("epoch" in result) {
+      result = await this.queryCommittee(result, addresses);
     }
+    return result;
   }
 
   /**
@@ -182,23 +194,109 @@ export class ValidatorConnection {
     this.client.close();
   }
 
-  private async requestHint(signal: AbortSignal): Promise<CursorHint> {
-    type Reply = { lowestOpenSequence: string; nextOrdinal: string };
-    const reply = await this.callUnary<Reply>("GetGatewayStatus", {}, DEFAULT_TIMEOUT_MILLIS, signal);
-    const cursor = { sequence: BigInt(reply.lowestOpenSequence), ordinal: BigInt(reply.nextOrdinal) };
-    if (cursor.sequence === 0n) {
-      return cursor;
-    }
+  /** Returns the committee's cursor, or a later committee if any validator proves one. */
+  private async queryCommittee(
+    committee: Committee,
+    addresses: Record<number, string>,
+  ): Promise<GatewayCursor | Committee> {
+    const abort = new AbortController();
+    const { signal } = abort;
+    setMaxListeners(0, signal);
+    const timer = setTimeout(() => abort.abort(), DEFAULT_TIMEOUT_MILLIS);
+    let newest = committee;
+    const connections = committee.members.map(async (member) =>
+      committee.epoch === 0 && member.memberIndex === this.validatorIndex
+        ? this
+        : ValidatorConnection.openMember(
+            this.genesis,
+            this.credentials,
+            committee.epoch,
+            { ...member, clientAddress: addresses[member.memberIndex] ?? member.clientAddress },
+            signal,
+          ),
+    );
+    const sources = connections.map(async (pendingConnection) => {
+      const connection = await pendingConnection;
+      const proven = await connection.requestNewestCommittee(committee, signal);
+      if (proven.epoch > newest.epoch) {
+        newest = proven;
+        abort.abort();
+      }
+      return connection.createCursorSource(signal);
+    });
     try {
-      const receipt = await this.requestReceipt(cursor.sequence - 1n, signal);
-      return { ...cursor, provenOrdinal: receipt.ordinal + 1n };
+      const cursor = await findCursor(sources, signal);
+      await Promise.race([Promise.allSettled(sources), sleep(EPOCH_PROOF_TIMEOUT_MILLIS, undefined, { signal })]);
+      return newest === committee ? cursor : newest;
     } catch (error) {
-      // This status means PRUNED: the receipt is so old that every honest validator reports at least its number.
-      if ((error as grpc.ServiceError).code === grpc.status.OUT_OF_RANGE) {
-        return cursor;
+      // More than f validators of a replaced committee may be gone.
+      await Promise.allSettled(sources);
+      if (newest !== committee) {
+        return newest;
+      }
+      throw signal.aborted
+        ? new Error(`no quorum of epoch=${committee.epoch} answered within timeoutMillis=${DEFAULT_TIMEOUT_MILLIS}`, {
+            cause: error,
+          })
+        : error;
+    } finally {
+      clearTimeout(timer);
+      abort.abort();
+      for (const pendingConnection of connections) {
+        pendingConnection.then(
+          (connection) => connection === this || connection.close(),
+          () => {},
+        );
+      }
+    }
+  }
+
+  private async requestNewestCommittee(known: Committee, signal: AbortSignal): Promise<Committee> {
+    try {
+      const request = { knownEpoch: known.epoch };
+      const { proofs } = await this.callUnary<{ proofs: Buffer[] }>(
+        "GetEpochs",
+        request,
+        DEFAULT_TIMEOUT_MILLIS,
+        signal,
+      );
+      return proofs.reduce((previous, proof) => verifyEpochProof(this.genesis, previous, proof), known);
+    } catch (error) {
+      // Release 0.1.0 has no epochs.
+      if ((error as grpc.ServiceError).code === grpc.status.UNIMPLEMENTED) {
+        return known;
       }
       throw error;
     }
+  }
+
+  private createCursorSource(signal: AbortSignal): CursorSource {
+    return {
+      requestCursor: async () => {
+        type Reply = { lowestOpenSequence: string; nextOrdinal: string };
+        const reply = await this.callUnary<Reply>("GetGatewayStatus", {}, DEFAULT_TIMEOUT_MILLIS, signal);
+        return { sequence: BigInt(reply.lowestOpenSequence), ordinal: BigInt(reply.nextOrdinal) };
+      },
+      proveOrdinal: async (ordinal) => {
+        signal.throwIfAborted();
+        const batches = this.openStream<ReceiptBatch>("WatchReceipts", { fromOrdinal: `${ordinal}` }, {});
+        signal.addEventListener("abort", () => batches.cancel());
+        try {
+          if ((await this.verifyReceiptStream(batches, ordinal).next()).done) {
+            throw new VerificationError(`the receipt stream ended before ordinal=${ordinal}`);
+          }
+          return true;
+        } catch (error) {
+          // This status means PRUNED.
+          if ((error as grpc.ServiceError).code === grpc.status.OUT_OF_RANGE) {
+            return false;
+          }
+          throw error;
+        } finally {
+          batches.cancel();
+        }
+      },
+    };
   }
 
   private callUnary<Reply>(name: string, request: object, timeoutMillis: number, signal: AbortSignal): Promise<Reply> {
@@ -223,21 +321,30 @@ export class ValidatorConnection {
     });
   }
 
-  private async streamReceipts(batches: AsyncIterable<ReceiptBatch>, outcome: EnvelopeOutcome): Promise<void> {
-    let expectedOrdinal = outcome.cursor.ordinal;
+  private async *verifyReceiptStream(
+    batches: AsyncIterable<ReceiptBatch>,
+    fromOrdinal: bigint,
+  ): AsyncGenerator<Receipt> {
+    let expectedOrdinal = fromOrdinal;
     for await (const batch of batches) {
       for (const receipt of verifyReceipts(this.genesis, batch)) {
         if (!receipt.clientId.equals(this.credentials.clientId) || receipt.ordinal !== expectedOrdinal) {
           throw new VerificationError(`position=${receipt.position} is not this gateway's ordinal=${expectedOrdinal}`);
         }
         expectedOrdinal++;
-        outcome.addReceipt(receipt);
-        if (outcome.findOpenSequence() === undefined) {
-          return;
-        }
+        yield receipt;
       }
     }
-    throw new RefusalError("REVOKED", `the receipt stream ended before ordinal=${expectedOrdinal}`, 0);
+  }
+
+  private async streamReceipts(batches: AsyncIterable<ReceiptBatch>, outcome: EnvelopeOutcome): Promise<void> {
+    for await (const receipt of this.verifyReceiptStream(batches, outcome.cursor.ordinal)) {
+      outcome.addReceipt(receipt);
+      if (outcome.findOpenSequence() === undefined) {
+        return;
+      }
+    }
+    throw new RefusalError("REVOKED", `the receipt stream ended before sequence=${outcome.findOpenSequence()}`, 0);
   }
 
   /** The stream lacks the receipts below the cursor's ordinal, which an earlier process leaves above a gap. */

@@ -43,9 +43,10 @@ export class Credentials {
     return new Credentials(role, memberIndex, readFileSync(path, "utf8"));
   }
 
-  signToken(clusterId: Buffer, validatorIndex: number): Buffer {
+  /** @param validatorKey empty if it is the validator's key in the genesis file */
+  signToken(clusterId: Buffer, validatorIndex: number, validatorKey: Buffer = Buffer.alloc(0)): Buffer {
     const index = encodeInteger(validatorIndex, 2);
-    const message = createSignedMessage(clusterId, "client-authentication", this.#identity, index);
+    const message = createSignedMessage(clusterId, "client-authentication", this.#identity, index, validatorKey);
     return Buffer.concat([this.#identity, ed25519.sign(message, this.#seed)]);
   }
 

@@ -1,4 +1,8 @@
 /** Derives a gateway's cursor from validators of which f may lie. */
+import { setTimeout as sleep } from "node:timers/promises";
+import { computeFaultBound } from "./epoch.js";
+
+const POLL_INTERVAL_MILLIS = 100;
 
 /** The sequence number and ordinal of a gateway's next entry. */
 export interface GatewayCursor {
@@ -6,14 +10,47 @@ export interface GatewayCursor {
   ordinal: bigint;
 }
 
-/** One validator's cursor. */
-export interface CursorHint extends GatewayCursor {
-  /** The ordinal after that of the verified receipt of the previous sequence number, if the validator has supplied it. */
-  provenOrdinal?: bigint;
+/** One validator of the current committee. */
+export interface CursorSource {
+  requestCursor(): Promise<GatewayCursor>;
+  /** Resolves with true after a verified receipt with this ordinal, and with false if the validator has pruned it. */
+  proveOrdinal(ordinal: bigint): Promise<boolean>;
+}
+
+/**
+ * Every quorum has an honest signer of each receipt, so its highest proven ordinal follows all earlier receipts. A
+ * receipt does not show that the lower sequence numbers are final, so the cursor is the (f + 1)-th highest among a
+ * quorum that has reached that ordinal, which lies between two honest answers.
+ */
+export async function findCursor(sources: Promise<CursorSource>[], signal: AbortSignal): Promise<GatewayCursor> {
+  const provenOrdinals = await waitForQuorum(sources.map(async (source) => requestProvenOrdinal(await source)));
+  const minOrdinal = selectDescending(provenOrdinals, 0);
+  const cursors = await waitForQuorum(sources.map(async (source) => waitForOrdinal(await source, minOrdinal, signal)));
+  const selectValue = (field: keyof GatewayCursor) =>
+    selectDescending(
+      cursors.map((cursor) => cursor[field]),
+      computeFaultBound(sources.length),
+    );
+  return { sequence: selectValue("sequence"), ordinal: selectValue("ordinal") };
+}
+
+async function requestProvenOrdinal(source: CursorSource): Promise<bigint> {
+  const { ordinal } = await source.requestCursor();
+  // A pruned receipt is so old that every current validator reports it.
+  return ordinal > 0n && (await source.proveOrdinal(ordinal - 1n)) ? ordinal : 0n;
+}
+
+async function waitForOrdinal(source: CursorSource, minOrdinal: bigint, signal: AbortSignal): Promise<GatewayCursor> {
+  let cursor = await source.requestCursor();
+  while (cursor.ordinal < minOrdinal) {
+    await sleep(POLL_INTERVAL_MILLIS, undefined, { signal });
+    cursor = await source.requestCursor();
+  }
+  return cursor;
 }
 
 /** Resolves with the first n - f results, or rejects with the first error once more than f requests have failed. */
-export function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Result[]> {
+function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Result[]> {
   const faultBound = computeFaultBound(requests.length);
   const results: Result[] = [];
   const errors: unknown[] = [];
@@ -27,19 +64,6 @@ export function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Resu
   });
 }
 
-export function selectCursor(hints: CursorHint[], validatorCount: number): GatewayCursor {
-  const selectValue = (field: keyof GatewayCursor) =>
-    hints.map((hint) => hint[field]).sort((left, right) => Number(right - left))[computeFaultBound(validatorCount)]!;
-  const cursor = { sequence: selectValue("sequence"), ordinal: selectValue("ordinal") };
-  for (const { sequence, provenOrdinal } of hints) {
-    if (provenOrdinal !== undefined) {
-      cursor.sequence = sequence > cursor.sequence ? sequence : cursor.sequence;
-      cursor.ordinal = provenOrdinal > cursor.ordinal ? provenOrdinal : cursor.ordinal;
-    }
-  }
-  return cursor;
-}
-
-function computeFaultBound(validatorCount: number): number {
-  return Math.floor((validatorCount - 1) / 3);
+function selectDescending(values: bigint[], index: number): bigint {
+  return [...values].sort((left, right) => Number(right - left))[index]!;
 }

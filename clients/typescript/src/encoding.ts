@@ -36,13 +36,32 @@ export function computeHash(name: string, ...parts: Uint8Array[]): Buffer {
 }
 
 export function createSignedMessage(clusterId: Buffer, name: string, ...parts: Uint8Array[]): Buffer {
-  return Buffer.concat([encodeTag(name), encodeInteger(FORMAT_VERSION, 2), clusterId, encodeInteger(0, 4), ...parts]);
+  return createEpochSignedMessage(clusterId, 0, name, ...parts);
+}
+
+export function createEpochSignedMessage(
+  clusterId: Buffer,
+  epoch: number,
+  name: string,
+  ...parts: Uint8Array[]
+): Buffer {
+  return Buffer.concat([
+    encodeTag(name),
+    encodeInteger(FORMAT_VERSION, 2),
+    clusterId,
+    encodeInteger(epoch, 4),
+    ...parts,
+  ]);
 }
 
 export class ByteReader {
   private offset = 0;
 
   constructor(private readonly input: Buffer) {}
+
+  getOffset(): number {
+    return this.offset;
+  }
 
   hasRemaining(): boolean {
     return this.offset < this.input.length;
@@ -64,6 +83,18 @@ export class ByteReader {
 
   readLong(): bigint {
     return this.readFixedBytes(8).readBigUInt64BE();
+  }
+
+  readBytes(): Buffer {
+    return this.readFixedBytes(this.readInteger(4));
+  }
+
+  readList<Element>(readElement: () => Element): Element[] {
+    const elements: Element[] = [];
+    for (const count = this.readInteger(4); elements.length < count;) {
+      elements.push(readElement());
+    }
+    return elements;
   }
 
   checkEnd(): void {

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { connect } from "node:tls";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { ByteReader, VerificationError, createSignedMessage, encodeInteger } from "./encoding.js";
+import { getGenesisMember } from "./epoch.js";
 import type { Genesis } from "./genesis.js";
 
 /** The DER from the extension's identifier up to its content. */
@@ -12,7 +13,19 @@ const EXTENSION_PREFIX = Buffer.from(
   "hex",
 );
 
-export function verifyEndorsement(genesis: Genesis, validatorIndex: number, certificate: X509Certificate): void {
+/** The identifier of the extension with the signatures of further keys. */
+const FURTHER_EXTENSION_ID = Buffer.from(
+  "06212a864886f71401be40937a81a25182de5db82a81906482c25b84c7c82081cea942",
+  "hex",
+);
+const SIGNATURE_BYTES = 64;
+
+export function verifyEndorsement(
+  genesis: Genesis,
+  validatorIndex: number,
+  certificate: X509Certificate,
+  validatorKey = getGenesisMember(genesis, validatorIndex).validatorKey,
+): void {
   // A search suffices: wherever the signature is, it is only valid for the public key that the TLS library parsed.
   const offset = certificate.raw.indexOf(EXTENSION_PREFIX);
   if (offset < 0) {
@@ -26,13 +39,30 @@ export function verifyEndorsement(genesis: Genesis, validatorIndex: number, cert
     encodeInteger(validatorIndex, 2),
     publicKey,
   );
-  const validatorKey = Buffer.from(genesis.getMember(validatorIndex).validator_public_key, "hex");
   if (
     reader.readInteger(2) !== validatorIndex ||
-    !ed25519.verify(reader.readFixedBytes(64), message, validatorKey, { zip215: false })
+    ![reader.readFixedBytes(SIGNATURE_BYTES), ...readFurtherSignatures(certificate)].some((signature) =>
+      ed25519.verify(signature, message, validatorKey, { zip215: false }),
+    )
   ) {
     throw new VerificationError(`the certificate is not endorsed by validatorIndex=${validatorIndex}`);
   }
+}
+
+function readFurtherSignatures(certificate: X509Certificate): Buffer[] {
+  const offset = certificate.raw.indexOf(FURTHER_EXTENSION_ID);
+  if (offset < 0) {
+    return [];
+  }
+  const reader = new ByteReader(certificate.raw.subarray(offset + FURTHER_EXTENSION_ID.length));
+  // Three signatures take less than 256 bytes, so a DER length has one byte, or 0x81 and one byte.
+  const readOctetStringLength = () => {
+    const length = reader.readFixedBytes(2)[1]!;
+    return length === 0x81 ? reader.readInteger(1) : length;
+  };
+  readOctetStringLength();
+  const length = Math.floor(readOctetStringLength() / SIGNATURE_BYTES);
+  return Array.from({ length }, () => reader.readFixedBytes(SIGNATURE_BYTES));
 }
 
 /** Returns the server's unverified certificate. Sends nothing after the handshake. */

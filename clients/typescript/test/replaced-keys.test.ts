@@ -1,4 +1,4 @@
-/** Four gRPC servers hold the genesis keys of a cluster whose epoch 1 has replaced the keys of validators 2 and 3. */
+/** Finds a cursor at gRPC servers with genesis keys. An epoch proof replaces the keys of validators 2 and 3. */
 import assert from "node:assert/strict";
 import { X509Certificate, generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -7,20 +7,37 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import * as grpc from "@grpc/grpc-js";
 import { loadSync } from "@grpc/proto-loader";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { createSignedMessage, encodeInteger } from "../src/encoding.js";
+import {
+  computeHash,
+  createSignedMessage,
+  encodeBytes,
+  encodeInteger,
+  encodeList,
+  encodeLong,
+} from "../src/encoding.js";
 import { Credentials, Genesis, ValidatorConnection } from "../src/index.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/wire-vectors.json", import.meta.url), "utf8"));
 const PROTO_FILE = fileURLToPath(new URL("../../nauset.proto", import.meta.url));
 const SERVICE = loadSync(PROTO_FILE)["nauset.v1.Nauset"] as grpc.ServiceDefinition;
 const FALSE_SEQUENCE = 1_000_000n;
-const VALIDATOR_SEEDS = [0, 1, 2, 3].map((index) => Buffer.alloc(32, index));
+const INDEXES = [0, 1, 2, 3];
+const createSeeds = (offset: number) => INDEXES.map((index) => Buffer.alloc(32, offset + index));
+const VALIDATOR_SEEDS = createSeeds(0);
+const MEMBER_SEEDS = createSeeds(4);
+const NEXT_VALIDATOR_SEEDS = [...VALIDATOR_SEEDS.slice(0, 2), ...createSeeds(8).slice(2)];
+const CHECKPOINT_SECRET = Buffer.alloc(32, 1);
+const bls = bls12_381.shortSignatures;
+const getPublicKeyHex = (seed: Buffer) => Buffer.from(ed25519.getPublicKey(seed)).toString("hex");
 const genesis = new Genesis({
   ...vectors.genesis,
-  members: VALIDATOR_SEEDS.map((seed, index) => ({
+  checkpoint_public_key: bls.getPublicKey(CHECKPOINT_SECRET).toHex(),
+  members: INDEXES.map((index) => ({
     ...vectors.genesis.members[index],
-    validator_public_key: Buffer.from(ed25519.getPublicKey(seed)).toString("hex"),
+    validator_public_key: getPublicKeyHex(VALIDATOR_SEEDS[index]!),
+    member_public_key: getPublicKeyHex(MEMBER_SEEDS[index]!),
   })),
 });
 const credentials = new Credentials("gateway", vectors.gateway.member_index, vectors.gateway.key_file);
@@ -64,45 +81,120 @@ function createServerCredentials(validatorIndex: number): grpc.ServerCredentials
   ]);
 }
 
-/** The gateway has no entry. An honest server says so and reports epoch 1; a lying one claims pruned entries. */
-async function startServer(context: TestContext, validatorIndex: number, isLying: boolean): Promise<string> {
+function createCheckpoint(entryRoot: Buffer, batchDigest: Buffer): Buffer {
+  const prefix = [encodeLong(1n), Buffer.alloc(32 + 8), encodeInteger(1, 4), encodeLong(0n)];
+  const header = Buffer.concat([...prefix, entryRoot, batchDigest, Buffer.alloc(8 + 32 + 4)]);
+  const message = createSignedMessage(genesis.clusterId, "checkpoint", computeHash("block", header));
+  const signature = bls.sign(bls.hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"), CHECKPOINT_SECRET);
+  return Buffer.concat([header, signature.toBytes()]);
+}
+
+function createReceiptBatch(sequence: bigint, ordinal: bigint): object {
+  const fields = [Buffer.alloc(8 + 1 + 2), credentials.clientId, encodeLong(ordinal), encodeLong(sequence)];
+  const leaf = Buffer.concat([...fields, Buffer.alloc(32)]);
+  return { checkpoint: createCheckpoint(computeHash("leaf", leaf), Buffer.alloc(32)), proofs: [{ leaf }] };
+}
+
+function createEpochProof(): Buffer {
+  const members = INDEXES.map((index) =>
+    Buffer.concat([
+      encodeInteger(index, 2),
+      ...["name", "peer:1", "client:1"].map((text) => encodeBytes(Buffer.from(text))),
+      ed25519.getPublicKey(NEXT_VALIDATOR_SEEDS[index]!),
+      ed25519.getPublicKey(MEMBER_SEEDS[index]!),
+      Buffer.alloc(1),
+    ]),
+  );
+  const committee = [encodeInteger(1, 4), Buffer.alloc(2 + 12 * 4), encodeList(members), encodeInteger(4, 2)];
+  const statement = Buffer.concat([Buffer.alloc(1 + 8), ...committee, Buffer.alloc(1 + 8)]);
+  const startDigest = computeHash("control-record", statement);
+  const message = createSignedMessage(genesis.clusterId, "control-record", startDigest);
+  const approvals = INDEXES.map((index) =>
+    Buffer.concat([encodeInteger(index, 2), ed25519.sign(message, MEMBER_SEEDS[index]!)]),
+  );
+  const keys = Buffer.alloc(2 * 96 + 2 * 4);
+  const batchPrefix = Buffer.alloc(32);
+  const readyDigest = computeHash("control-record", encodeInteger(3, 1), encodeLong(1n), startDigest, keys);
+  const checkpoint = createCheckpoint(Buffer.alloc(32), computeHash("control-batch", batchPrefix, readyDigest));
+  return Buffer.concat([encodeInteger(192, 1), statement, encodeList(approvals), keys, batchPrefix, checkpoint]);
+}
+
+interface ServerState {
+  /** The last element is repeated. */
+  cursors: [sequence: bigint, ordinal: bigint][];
+  /** Without one, receipts are reported as pruned. */
+  receiptBatch?: object;
+  proofs?: Buffer[];
+}
+
+async function startServer(context: TestContext, index: number, state: ServerState): Promise<string> {
   const server = new grpc.Server();
   context.after(() => server.forceShutdown());
-  const sequence = `${isLying ? FALSE_SEQUENCE : 0n}`;
+  const prunedError = { code: grpc.status.OUT_OF_RANGE };
   server.addService(SERVICE, {
-    GetGatewayStatus(call: grpc.ServerUnaryCall<object, object>, callback: grpc.sendUnaryData<object>) {
-      const metadata = new grpc.Metadata();
-      if (!isLying) {
-        metadata.set("nauset-epoch", "1");
-      }
-      call.sendMetadata(metadata);
-      callback(null, { lowestOpenSequence: sequence, nextOrdinal: sequence }, metadata);
+    GetEpochs(call: grpc.ServerUnaryCall<{ knownEpoch?: number }, object>, callback: grpc.sendUnaryData<object>) {
+      callback(null, { proofs: state.proofs?.slice(call.request.knownEpoch) });
+    },
+    GetGatewayStatus(_call: unknown, callback: grpc.sendUnaryData<object>) {
+      const [sequence, ordinal] = state.cursors.length > 1 ? state.cursors.shift()! : state.cursors[0]!;
+      callback(null, { lowestOpenSequence: `${sequence}`, nextOrdinal: `${ordinal}` });
     },
     GetReceipt(_call: unknown, callback: grpc.sendUnaryData<object>) {
-      callback({ code: grpc.status.OUT_OF_RANGE });
+      state.receiptBatch ? callback(null, state.receiptBatch) : callback(prunedError);
+    },
+    WatchReceipts(call: grpc.ServerWritableStream<object, object>) {
+      state.receiptBatch ? call.write(state.receiptBatch) : call.emit("error", prunedError);
     },
   });
-  const port = await promisify(server.bindAsync.bind(server))("127.0.0.1:0", createServerCredentials(validatorIndex));
+  const port = await promisify(server.bindAsync.bind(server))("127.0.0.1:0", createServerCredentials(index));
   return `127.0.0.1:${port}`;
 }
 
-/** Validator 1 never supplies a part of the quorum, so that the result does not depend on the order of the replies. */
-async function getCursorSequence(context: TestContext, lyingIndexes: number[]): Promise<bigint> {
+/** Validator 1 fails its endorsement check, so that the result does not depend on the order of the replies. */
+async function getCursor(context: TestContext, statesByIndex: Record<number, ServerState>) {
   const addresses: Record<number, string> = {};
   for (const index of [0, 2, 3]) {
-    addresses[index] = await startServer(context, index, lyingIndexes.includes(index));
+    addresses[index] = await startServer(context, index, statesByIndex[index]!);
   }
   addresses[1] = addresses[0]!;
   const connection = await ValidatorConnection.open(genesis, credentials, 0, addresses[0]);
   context.after(() => connection.close());
-  return (await connection.getGatewayCursor(addresses)).sequence;
+  return connection.getGatewayCursor(addresses);
 }
 
-test("ignores a false cursor from one replaced key", async (context) => {
-  assert.equal(await getCursorSequence(context, [3]), 0n);
+const LYING_STATE: ServerState = { cursors: [[FALSE_SEQUENCE, FALSE_SEQUENCE]] };
+const EMPTY_STATE: ServerState = { cursors: [[0n, 0n]] };
+
+test("ignores a false cursor from one validator", async (context) => {
+  assert.deepEqual(await getCursor(context, { 0: EMPTY_STATE, 2: EMPTY_STATE, 3: LYING_STATE }), {
+    sequence: 0n,
+    ordinal: 0n,
+  });
 });
 
-// Asserts the known bug. A correct client returns sequence 0 or an error; invert this test with the fix.
-test("expected failure: accepts a false cursor from two replaced keys", async (context) => {
-  assert.equal(await getCursorSequence(context, [2, 3]), FALSE_SEQUENCE);
+test("fails if only replaced keys would complete the quorum", async (context) => {
+  const honestState = { ...EMPTY_STATE, proofs: [createEpochProof()] };
+  await assert.rejects(getCursor(context, { 0: honestState, 2: LYING_STATE, 3: LYING_STATE }), /is not endorsed/);
+});
+
+test("stops at a gap although a validator proves a number above it", async (context) => {
+  const honestState: ServerState = { cursors: [[0n, 1n]], receiptBatch: createReceiptBatch(5n, 0n) };
+  const lyingState: ServerState = { ...honestState, cursors: [[6n, 1n]] };
+  assert.deepEqual(await getCursor(context, { 0: honestState, 2: honestState, 3: lyingState }), {
+    sequence: 0n,
+    ordinal: 1n,
+  });
+});
+
+test("waits for a quorum to reach an entry above a gap that one validator proves", async (context) => {
+  const createLaggingState = (): ServerState => ({
+    cursors: [
+      [0n, 0n],
+      [0n, 0n],
+      [0n, 1n],
+    ],
+  });
+  const currentState: ServerState = { cursors: [[0n, 1n]], receiptBatch: createReceiptBatch(5n, 0n) };
+  const cursor = await getCursor(context, { 0: createLaggingState(), 2: createLaggingState(), 3: currentState });
+  assert.deepEqual(cursor, { sequence: 0n, ordinal: 1n });
 });

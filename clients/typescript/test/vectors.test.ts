@@ -3,6 +3,7 @@ import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { EntryChunk, LeafProof } from "../src/block.js";
+import { createGenesisCommittee, verifyEpochProof } from "../src/epoch.js";
 import {
   Credentials,
   Genesis,
@@ -83,4 +84,43 @@ test("verifies entries and rejects altered, surplus and repeated ones", async ()
   ]) {
     await assert.rejects(readPayloads(chunks, 0n), VerificationError);
   }
+});
+
+// From a test cluster whose epoch 2 replaced the keys of validators 2 and 3.
+const epochVectors = JSON.parse(readFileSync(new URL("../../test/epoch-vectors.json", import.meta.url), "utf8"));
+const epochGenesis = new Genesis(epochVectors.genesis);
+const epochProofs: Buffer[] = epochVectors.epoch_proofs.map(parseHex);
+
+test("follows epoch proofs to a replaced key, which endorses the certificate beside the old one", () => {
+  const first = createGenesisCommittee(epochGenesis);
+  const newest = epochProofs.reduce((previous, proof) => verifyEpochProof(epochGenesis, previous, proof), first);
+  assert.equal(newest.epoch, 2);
+  assert.deepEqual(
+    newest.members.map((member, index) => member.validatorKey.equals(first.members[index]!.validatorKey)),
+    [true, true, false, false],
+  );
+  const certificate = new X509Certificate(parseHex(epochVectors.tls.certificate));
+  verifyEndorsement(epochGenesis, 2, certificate, first.members[2]!.validatorKey);
+  verifyEndorsement(epochGenesis, 2, certificate, newest.members[2]!.validatorKey);
+  assert.throws(
+    () => verifyEndorsement(epochGenesis, 2, certificate, newest.members[3]!.validatorKey),
+    VerificationError,
+  );
+});
+
+test("rejects an epoch proof that is out of order, altered or approved by other keys", () => {
+  const first = createGenesisCommittee(epochGenesis);
+  assert.throws(() => verifyEpochProof(epochGenesis, first, epochProofs[1]!), /does not start epoch=1/);
+  const keyOffset = epochProofs[0]!.indexOf(first.members[0]!.validatorKey);
+  assert.throws(
+    () => verifyEpochProof(epochGenesis, first, flipBit(epochProofs[0]!, keyOffset)),
+    /does not start epoch=1/,
+  );
+  const members = first.members.map((member, index) =>
+    index < 2 ? member : { ...member, memberKey: member.validatorKey },
+  );
+  assert.throws(
+    () => verifyEpochProof(epochGenesis, { epoch: 0, members }, epochProofs[0]!),
+    /approvalCount=[12]; expected 3/,
+  );
 });

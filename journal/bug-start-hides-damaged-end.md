@@ -9,7 +9,7 @@ for a gap.
 **Cause:** The check of the end read only the newest segment, which each start creates.
 
 **Fix:** It reads back to the segment of the last block. `export` without an end needs a block, and the import omits an unfinished
-file.
+file, [and says so](bug-import-omits-blocks.md).
 
 **Test:** `OfflineArchiveTest`: `rejectsALogWhoseLastBlockIsDamaged`, `exportsNothingFromAnArchiveThatHasOnlyItsMarker` and
 `importOmitsTheUnfinishedFileOfADataDirectory`, which failed without the fix. The reproduction passes, with its variants.

@@ -10,14 +10,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.cli.cluster.ClusterLayout;
+import org.nauset.cli.cluster.TestClusterWriter;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.StoreSettings;
@@ -128,6 +133,25 @@ class OfflineArchiveTest extends OfflineTestBase {
     }
 
     @Test
+    void importNamesTheBlocksOfAnUnfinishedFileUntilTheArchiveHasReachedIt() throws Exception {
+        Path configFile = writeValidator();
+        Path archive = configFile.resolveSibling("archive");
+        LogStore.initializeArchive(createSettings(archive));
+        Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN.subList(0, 130));
+        Object[] arguments = {"validator", "import-archive", "--config", configFile, data};
+
+        assertThat(CommandResult.runCommand(directory, "", arguments)
+                        .assertFailure("heights=" + LongRanges.of(100, 130), "Keep the copy")
+                        .output())
+                .contains("\"added_block_count\":99,");
+
+        TestLog.writeBlockFile(archive, 1, CHAIN.subList(130, 199));
+        CommandResult.runCommand(directory, "", arguments).assertSuccess();
+        assertThat(runCommand("audit", "verify", archive).assertSuccess().output())
+                .contains("\"block_count\":199,");
+    }
+
+    @Test
     void passesNoAuditThatHasCheckedNothing() throws Exception {
         Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN);
 
@@ -205,6 +229,17 @@ class OfflineArchiveTest extends OfflineTestBase {
 
         assertThat(runCommand("audit", "verify", archive).assertSuccess().output())
                 .contains("\"block_count\":199,");
+    }
+
+    private Path writeValidator() {
+        ClusterLayout layout = new ClusterLayout(directory);
+        TestClusterWriter.writeValidatorFiles(
+                layout,
+                new DealtCluster(TestLog.GENESIS, TestLog.CLUSTER.memberSecrets(), List.of()),
+                0,
+                NetworkAddress.parse("127.0.0.1:1"),
+                Map.of("archive_directory", "archive"));
+        return layout.getValidatorConfigFile(0);
     }
 
     private static ArchiveImport.FileResult importCopy(StoreSettings settings, Path copy, long number)

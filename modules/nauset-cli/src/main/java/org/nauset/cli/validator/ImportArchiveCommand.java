@@ -65,6 +65,12 @@ final class ImportArchiveCommand implements Callable<Integer> {
         if (!rejectedHeights.isEmpty()) {
             throw new CommandException("the copy's blocks at heights=" + rejectedHeights + " are damaged or invalid");
         }
+        LongRanges omittedHeights = archiveImport.readOmittedHeights();
+        if (!omittedHeights.isEmpty()) {
+            throw new CommandException("the copy's blocks at heights=" + omittedHeights
+                    + " are not imported, because the archive has not reached the end of their file."
+                    + " Keep the copy, and repeat the command when it has");
+        }
         return 0;
     }
 

@@ -13,6 +13,7 @@ import org.nauset.storage.disk.MountedDisk;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.file.TreeListing;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.offline.OfflineDirectory;
@@ -29,6 +30,7 @@ public final class ArchiveImport {
     private final Predicate<Checkpoint> hasValidSignature;
     private final int fileBlockCount;
     private final StoreFiles files;
+    private final long lastArchivedNumber;
 
     /** @throws IOException if the archive has no marker, or belongs to another cluster */
     public ArchiveImport(StoreSettings settings, LogReader source, Predicate<Checkpoint> hasValidSignature)
@@ -40,12 +42,18 @@ public final class ArchiveImport {
         disk.checkMarker();
         files = StoreFiles.createForBlockFiles(disk, settings);
         files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
+        lastArchivedNumber = new TreeListing(disk, FileKind.BLOCKS).findLastNumber();
     }
 
-    /** Omits the unfinished last file of a data directory, because a published file claims that the chain has passed it. */
+    /** The files to import. */
     public LongRanges readFileNumbers() {
-        long endNumber = (source.readLastExpectedHeight() + 1) / fileBlockCount;
-        return source.readStoredHeights().divideValues(fileBlockCount).intersect(LongRanges.of(0, endNumber - 1));
+        return source.readStoredHeights().subtract(readOmittedHeights()).divideValues(fileBlockCount);
+    }
+
+    /** The copy's blocks in a file that neither it nor the archive has finished. Publishing it would claim that the chain had. */
+    public LongRanges readOmittedHeights() {
+        long endNumber = Math.max((source.readLastExpectedHeight() + 1) / fileBlockCount, lastArchivedNumber + 1);
+        return source.readStoredHeights().intersect(LongRanges.from(endNumber * fileBlockCount));
     }
 
     public FileResult importFile(long number) throws IOException {

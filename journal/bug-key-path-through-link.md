@@ -1,4 +1,4 @@
-# A symbolic link put key files into the data directory
+# A symbolic link put key files or the archive into the data directory
 
 **Found by.** An independent tester (a model) of the operator's tools, by reading.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The check compared the paths as written.
 
-**Fix.** It also compares them with their links resolved. The archive's path is still compared as written, because resolving it
-would block the start on a hung volume.
+**Fix.** It also compares them with their links resolved. Resolving the archive's path would block the start on a hung volume, so
+`ArchiveDisk` does that when the archive is locked: in `init-archive`, and on the archive's own thread at each mount.
 
-**Test.** `ValidatorConfigTest.refusesAKeyDirectoryThatALinkPutsIntoTheDataDirectory`, which failed without the fix.
+**Test.** `ValidatorConfigTest.refusesAKeyDirectoryThatALinkPutsIntoTheDataDirectory` and
+`locksNoArchiveThatALinkPutsIntoTheDataDirectory`, which failed without the fix.
 
-**Cost.** Such a configuration no longer starts.
+**Cost.** With such a key path the validator no longer starts. Such an archive counts as failing, so retention waits, and its
+blocks are not served until it is moved.

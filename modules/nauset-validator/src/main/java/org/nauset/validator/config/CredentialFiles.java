@@ -104,7 +104,7 @@ record CredentialFiles(
 
     private static Path getKeyPath(ConfigFile config, String key, String defaultPath, Path dataDirectory) {
         Path path = config.getPath(key, defaultPath).normalize();
-        if (path.startsWith(dataDirectory) || resolveLinks(path).startsWith(resolveLinks(dataDirectory))) {
+        if (isInside(path, dataDirectory)) {
             throw config.createError(
                     key,
                     "has path=%s; expected a path outside data_directory=%s, which recovery may require you to delete"
@@ -113,10 +113,9 @@ record CredentialFiles(
         return path;
     }
 
-    /** Resolves the symbolic links in the part of path that exists. */
-    private static Path resolveLinks(Path path) {
+    private static boolean isInside(Path path, Path dataDirectory) {
         try {
-            return path.toFile().getCanonicalFile().toPath();
+            return StorageConfig.isInside(path, dataDirectory);
         } catch (IOException exception) {
             throw new ConfigException(path, exception);
         }

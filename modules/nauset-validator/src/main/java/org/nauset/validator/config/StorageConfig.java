@@ -1,12 +1,12 @@
 package org.nauset.validator.config;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
-import org.nauset.storage.disk.LocalDisk;
 
 /**
  * Where a validator stores its history, and how much of it.
@@ -50,10 +50,21 @@ public record StorageConfig(
                         "scrub_bytes_per_second", StoreSettings.DEFAULT_SCRUB_BYTES_PER_SECOND, 1L << 10, 1L << 30));
     }
 
+    /** Resolves the symbolic links in the parts of both paths that exist, which blocks on a hung volume. */
+    static boolean isInside(Path path, Path directory) throws IOException {
+        return path.startsWith(directory)
+                || path.toFile()
+                        .getCanonicalFile()
+                        .toPath()
+                        .startsWith(directory.toFile().getCanonicalFile().toPath());
+    }
+
     public StoreSettings createSettings(Genesis genesis, int validatorIndex) {
         StoreSettings defaults = StoreSettings.createDefaults(genesis, validatorIndex);
         return defaults.withBlockCacheBytes(blockCacheBytes)
-                .withRetention(retentionBytes, archiveDirectory == null ? null : new LocalDisk(archiveDirectory))
+                .withRetention(
+                        retentionBytes,
+                        archiveDirectory == null ? null : new ArchiveDisk(archiveDirectory, dataDirectory))
                 .withArchiveFirstHeight(archiveFirstHeight)
                 .withMinFreeDiskBytes(minFreeDiskBytes)
                 .withScrub(scrubBytesPerSecond, defaults.scrubPauseMillis());

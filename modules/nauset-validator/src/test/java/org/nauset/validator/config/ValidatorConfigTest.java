@@ -33,6 +33,7 @@ import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.tls.ValidatorTrustManager;
+import org.nauset.storage.LogStore;
 import org.nauset.storage.StoreSettings;
 
 class ValidatorConfigTest {
@@ -182,6 +183,23 @@ class ValidatorConfigTest {
 
         assertThatThrownBy(() -> ValidatorConfig.read(file))
                 .hasMessageContainingAll("epoch_key_directory", "outside data_directory");
+    }
+
+    @Test
+    void locksNoArchiveThatALinkPutsIntoTheDataDirectory() throws IOException {
+        ValidatorConfig config = readConfig("archive_directory = \"archive\"\n");
+        StoreSettings settings = config.storage().createSettings(config.genesis(), 1);
+        Path link = directory.resolve("one/archive");
+        Files.createSymbolicLink(link, Files.createDirectories(directory.resolve("one/data/archive")));
+
+        assertThatThrownBy(() -> LogStore.initializeArchive(settings))
+                .hasStackTraceContaining("inside data_directory=");
+        assertThatThrownBy(settings.archiveDisk()::acquireLock).hasMessageContaining("inside data_directory=");
+
+        Files.delete(link);
+        Files.createSymbolicLink(link, Files.createDirectories(directory.resolve("volume")));
+        LogStore.initializeArchive(settings);
+        assertThat(directory.resolve("volume")).isDirectoryContaining("glob:**.archive");
     }
 
     static List<String> listSecretNames() {

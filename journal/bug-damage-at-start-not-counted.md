@@ -6,9 +6,11 @@
 
 **Cause:** Losses were reported only as changes of the stored heights, of which a start has none.
 
-**Fix:** Damage in the replay window counts as one damaged block. An old file that is missing with its index still shows only as
-missing blocks.
+**Fix:** Damage in the replay window counts as one damaged block. For a segment that is missing with its index, the gap after
+the preceding block counts, unless block files have filled it, so a repaired loss raises no alert at later starts. A block file that
+is missing with its index cannot be told from one that was never fetched, and shows only as missing blocks.
 
-**Test:** `RepairTest.countsDamageThatAStartFinds`, which failed without the fix.
+**Test:** `RepairTest.countsDamageThatAStartFinds` and `countsTheBlocksOfASegmentThatIsMissingWithItsIndexOnce`, which
+failed without the fix.
 
-**Cost:** None.
+**Cost:** A start reads about one more index per run of missing segments.

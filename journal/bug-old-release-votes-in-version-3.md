@@ -9,12 +9,12 @@ first tagged cancellation it built another block and exited, or ordering stopped
 
 **Fix.** `propose` and `approve` refuse a version that an answering recipient lacks; the status has the new field
 `newest_protocol_version`. In an epoch of version 3, validators ignore a member that connects with peer version 2, so it counts as
-stopped everywhere. This release stops with a message at an epoch whose version it lacks; no test reaches that check, because no
-later version exists.
+stopped everywhere. This release stops with a message at an epoch whose version it lacks.
 
 **Rejected.** Withholding `ready` while an old peer is connected would let one liar block every activation.
 
-**Test.** `MaintenanceTest.peerWhoseReleaseLacksTheEpochsVersionCountsAsStopped`, which failed without the fix, and
+**Test.** `MaintenanceTest.peerWhoseReleaseLacksTheEpochsVersionCountsAsStopped` and
+`EpochFailureTest.validatorStopsBeforeAnEpochWhoseVersionItLacks`, which failed without the fix, and
 `ProposalReviewTest.refusesAVersionThatARunningValidatorLacks`.
 
 **Cost.** The previous release cannot be changed, so an ignored validator may still report itself ready while none of its units is

@@ -12,6 +12,6 @@ record.
 to q' other recipients.
 
 **Test.** `MaintenanceTest.recipientOfAPreparingChangeIsNeeded` and `recipientWithASpareMayRestartButKeepsItsData`. Both failed
-without the fix. The reproduction passes.
+without the fix. `observerThatARunningChangeGivesSharesKeepsItsData` fails if the rule covers only voters. The reproduction passes.
 
 **Cost.** A planned disk replacement waits for the change or its cancellation.

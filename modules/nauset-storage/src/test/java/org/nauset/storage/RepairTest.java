@@ -319,6 +319,31 @@ class RepairTest extends StoreTestBase {
         fixture.assertStored(1, 300);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3})
+    void countsTheBlocksOfASegmentThatIsMissingWithItsIndexOnce(long number) throws IOException {
+        openStore(TestStore.SETTINGS);
+        fixture.runRounds(1, 300);
+        fixture.close();
+        for (String name : dataDisk.listNames(".summary")) {
+            dataDisk.deleteFile(name);
+        }
+        dataDisk.deleteFile(FileKind.SEGMENT.formatName(number));
+        dataDisk.deleteFile(FileKind.INDEX.formatName(number));
+        fixture.openStore();
+        fixture.advanceTime(1000);
+
+        assertThat(getDataStatus().damagedBlockCount())
+                .isPositive()
+                .isEqualTo(getGaps().missingHeights().countValues());
+        fixture.advanceTime(SCRUB_MILLIS);
+        fixture.backfillGaps();
+        fixture.restartStore();
+        fixture.advanceTime(1000);
+        assertThat(getDataStatus().damagedBlockCount()).isZero();
+        fixture.assertStored(1, 300);
+    }
+
     private IntegrityStatus getDataStatus() {
         return fixture.getStore().getHistoryStatus().data();
     }

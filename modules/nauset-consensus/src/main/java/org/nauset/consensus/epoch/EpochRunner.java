@@ -82,6 +82,7 @@ public final class EpochRunner {
     private @Nullable Runnable pendingRetry;
 
     private long retryMillis;
+    private boolean isKeyDirectoryUnwritable;
     private long nextWarningMillis = Long.MIN_VALUE;
 
     /**
@@ -129,7 +130,7 @@ public final class EpochRunner {
                 proofs.addProof(Objects.requireNonNull(end.proof()));
             } catch (SecretStoreException exception) {
                 // The first step repeats the write.
-                warnOfKeyDirectory(exception);
+                reportKeyDirectoryFailure(exception);
                 return;
             }
             getSession().stop();
@@ -224,7 +225,7 @@ public final class EpochRunner {
     }
 
     public EpochStatus getEpochStatus() {
-        return getSession().getStatus();
+        return getSession().getStatus(isKeyDirectoryUnwritable);
     }
 
     private EpochSession getSession() {
@@ -322,7 +323,7 @@ public final class EpochRunner {
                     > cluster.getEpoch().startHeight()) {
                 throw exception;
             }
-            warnOfKeyDirectory(exception);
+            reportKeyDirectoryFailure(exception);
             getSession().stop();
             writeKeyDirectory(() -> prepareEpoch(cluster), prepared -> replaceSession(prepared, null));
         }
@@ -333,10 +334,13 @@ public final class EpochRunner {
         Supplier<Runnable> attempt = () -> {
             try {
                 T result = write.get();
-                return () -> onResult.accept(result);
+                return () -> {
+                    isKeyDirectoryUnwritable = false;
+                    onResult.accept(result);
+                };
             } catch (SecretStoreException exception) {
                 return () -> {
-                    warnOfKeyDirectory(exception);
+                    reportKeyDirectoryFailure(exception);
                     retryMillis = ports.clock().getMonotonicMillis() + KEY_DIRECTORY_RETRY_MILLIS;
                     pendingRetry = () -> writeKeyDirectory(write, onResult);
                 };
@@ -355,7 +359,8 @@ public final class EpochRunner {
         }
     }
 
-    private void warnOfKeyDirectory(SecretStoreException exception) {
+    private void reportKeyDirectoryFailure(SecretStoreException exception) {
+        isKeyDirectoryUnwritable = true;
         long nowMillis = ports.clock().getMonotonicMillis();
         if (nowMillis >= nextWarningMillis) {
             nextWarningMillis = nowMillis + WARNING_INTERVAL_MILLIS;
@@ -432,7 +437,7 @@ public final class EpochRunner {
                     "entered epoch={} with validatorCount={} as role={} at certifiedHeight={}",
                     started.getNumber(),
                     started.getCommittee().getValidatorCount(),
-                    started.getStatus().role(),
+                    started.getRole(),
                     started.core.getChain().getCertifiedHeight());
         }
     }

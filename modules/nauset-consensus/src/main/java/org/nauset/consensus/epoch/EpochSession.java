@@ -226,11 +226,11 @@ final class EpochSession implements TaskRunner {
                 && findPeerIndex(memberIndex) >= 0;
     }
 
-    EpochStatus getStatus() {
-        return new EpochStatus(epoch, getRole(), getCertifiedChange(), isUnconfirmed());
+    EpochStatus getStatus(boolean isKeyDirectoryUnwritable) {
+        return new EpochStatus(epoch, getRole(), getCertifiedChange(), isUnconfirmed(), isKeyDirectoryUnwritable);
     }
 
-    private EpochStatus.Role getRole() {
+    EpochStatus.Role getRole() {
         StartRecord start = getCertifiedChange().start();
         if (isRetired()) {
             return EpochStatus.Role.RETIRED;

@@ -9,8 +9,10 @@ import org.nauset.protocol.control.Epoch;
  * @param epoch the one to whose committee the indexes in {@link CoreStatus} refer
  * @param change the state at the certified height
  * @param isUnconfirmed true if the validator would have to recover its signing record in the next epoch
+ * @param isKeyDirectoryUnwritable true while the validator cannot enter an epoch because a write to that directory has failed
  */
-public record EpochStatus(Epoch epoch, Role role, ChangeState change, boolean isUnconfirmed) {
+public record EpochStatus(
+        Epoch epoch, Role role, ChangeState change, boolean isUnconfirmed, boolean isKeyDirectoryUnwritable) {
     /** Only a VOTING validator accepts submissions. */
     public enum Role {
         VOTING,

@@ -11,6 +11,7 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.SignerQuery;
 import org.nauset.consensus.message.SignerReport;
 import org.nauset.consensus.port.BlockArchive;
@@ -194,7 +195,8 @@ public final class MaintenanceCheck {
         if (scarceHeights.isEmpty()) {
             return null;
         }
-        List<Integer> unreportedPeers = listPeers(peer -> connectedPeers.get(peer) && reports.findReport(peer) == null);
+        List<Integer> unreportedPeers = listPeers(
+                peer -> connectedPeers.get(peer) && context.ports().network().getPeerVersion(peer) == PeerVersion.V1);
         return "fewer than " + copyCount + " peers report blockCount=" + scarceHeights.countValues()
                 + " of this log, from height=" + scarceHeights.getFirst() + " to " + scarceHeights.getLast()
                 + (unreportedPeers.isEmpty()

@@ -18,6 +18,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.DealtCluster;
 
@@ -68,14 +69,37 @@ final class GapLimitTest {
         }
     }
 
+    @Test
+    void gatewayProceedsInOrderAfterRevokedGatewaysHaveUsedItsMembersGaps() {
+        for (int gatewayIndex = 0; gatewayIndex < GATEWAY_COUNT - 1; gatewayIndex++) {
+            executeInstructions(ledger, 0, gatewayIndex, 1, 3);
+            Envelope revocation = Envelope.signRegistration(
+                    CLUSTER.getSigningContext(),
+                    SampleValues.GATEWAY_KEY,
+                    EntryKind.REVOCATION,
+                    getGateway(0, gatewayIndex));
+            assertThat(ledger.executeEnvelope(revocation, Verdict.VALID, (_, _) -> {}))
+                    .isEqualTo(EnvelopeOutcome.FINAL);
+        }
+        entries.clear();
+
+        assertThat(executeInstructions(ledger, 0, GATEWAY_COUNT - 1, 1, 2)).containsOnly(EnvelopeOutcome.BEYOND_WINDOW);
+        assertThat(entries).isEmpty();
+        assertThat(executeInstructions(ledger, 0, GATEWAY_COUNT - 1, 0, 1, 2)).containsOnly(EnvelopeOutcome.FINAL);
+        assertThat(executeInstructions(ledger, 1, 0, 1)).containsExactly(EnvelopeOutcome.FINAL);
+    }
+
+    private static ClientIdentity getGateway(int memberIndex, int gatewayIndex) {
+        return CLUSTER.getClusterGenesis().initialClients().stream()
+                .filter(client -> client.memberIndex() == memberIndex && client.role() == ClientRole.GATEWAY)
+                .toList()
+                .get(gatewayIndex);
+    }
+
     /** @param gatewayIndex among the member's gateways */
     private List<EnvelopeOutcome> executeInstructions(
             Ledger target, int memberIndex, int gatewayIndex, long... sequences) {
-        Digest gatewayId = CLUSTER.getClusterGenesis().initialClients().stream()
-                .filter(client -> client.memberIndex() == memberIndex && client.role() == ClientRole.GATEWAY)
-                .toList()
-                .get(gatewayIndex)
-                .computeId();
+        Digest gatewayId = getGateway(memberIndex, gatewayIndex).computeId();
         return LongStream.of(sequences)
                 .mapToObj(sequence -> Envelope.sign(
                         CLUSTER.getSigningContext(),

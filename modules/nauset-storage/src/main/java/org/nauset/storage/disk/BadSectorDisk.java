@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads a bad sector as invalid bytes, so that a scan loses only its records. A page counts as bad only if it keeps failing while
- * another page of its file, or of another segment if it is the only one, keeps succeeding. Every other read error is thrown, because it may be an outage of the whole disk.
+ * another page of its file, or of another segment if it is the only one, keeps succeeding. Every other read error is
+ * thrown, because it may be an outage of the whole disk.
  */
 public final class BadSectorDisk extends ForwardingDisk {
     private record Page(String name, long offset) {}

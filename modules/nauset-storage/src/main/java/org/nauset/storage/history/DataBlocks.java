@@ -50,6 +50,9 @@ public final class DataBlocks {
         tiers = new BlockTiers(List.of(
                 new BlockTier(log, new ReadErrors(context, disk, integrity), this::scrubSegment),
                 blockFiles.getTier()));
+        // No read finds a segment that is missing together with its index.
+        integrity.recordLoss(
+                log.findHeightsOfMissingSegments().subtract(index.getCoverage().heights()));
     }
 
     LogDirectory getDirectory() {

@@ -144,6 +144,21 @@ public final class LogBlocks implements BlockSource {
         return segment != null ? createTable(segment) : index.findTable(number);
     }
 
+    /** The gaps in the stored heights that follow the blocks before a missing segment. Reads one table per run of them. */
+    public LongRanges findHeightsOfMissingSegments() throws IOException {
+        Coverage coverage = getCoverage();
+        LongRanges numbers = coverage.fileNumbers();
+        LongRanges missingHeights = LongRanges.EMPTY;
+        for (LongRanges.Range missing : LongRanges.of(index.getRetained().firstSegment(), numbers.getLast())
+                .subtract(numbers)
+                .listRanges()) {
+            long firstHeight = findLastHeightBefore(missing.first(), numbers) + 1;
+            missingHeights = missingHeights.unite(
+                    LongRanges.of(firstHeight, coverage.heights().findNext(firstHeight) - 1));
+        }
+        return missingHeights;
+    }
+
     /** The size of all segments and their indexes. */
     public long getUsedBytes() {
         List<UnindexedSegment> segments = List.copyOf(unindexedSegments.values());
@@ -214,6 +229,19 @@ public final class LogBlocks implements BlockSource {
             LOGGER.warn("In directory={}, {}", index.getFiles().getDisk(), damage.getMessage());
             lossListener.accept(LongRanges.of(row.height()));
         }
+    }
+
+    private long findLastHeightBefore(long segment, LongRanges numbers) throws IOException {
+        long removedHeight = index.getRetained().firstHeight() - 1;
+        for (long number = numbers.findPrevious(segment - 1);
+                number != LongRanges.NONE;
+                number = numbers.findPrevious(number - 1)) {
+            FileTable table = findTable(number);
+            if (table != null && !table.blocks().isEmpty()) {
+                return table.blocks().stream().mapToLong(BlockRow::height).reduce(removedHeight, Math::max);
+            }
+        }
+        return removedHeight;
     }
 
     private UnindexedSegment getSegment(long number) {

@@ -186,7 +186,6 @@ public final class FileScan {
     }
 
     private void recordDamage(long endOffset) {
-
         signingRecord = null;
         damageEndOffset = endOffset;
     }

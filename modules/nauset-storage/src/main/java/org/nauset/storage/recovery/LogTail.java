@@ -94,9 +94,8 @@ public record LogTail(NavigableMap<Long, FileScan> scans, LogState state, long s
 
     private static boolean hasSyncPoint(StoreFiles files, long number) throws IOException {
         try (RecordFile file = files.openFile(FileKind.SEGMENT, number)) {
-            // Whatever the bytes of a file without records, only its predecessor's seal makes it a part of the log. In
-            // any other
-            // file, a damaged sync point may have covered the records.
+            // Only its predecessor's seal makes a file without records a part of the log, whatever its bytes.
+            // In any other file, a damaged sync point may have covered the records.
             return file.getSize() > SegmentFormat.FIRST_RECORD_OFFSET
                     && (SegmentFormat.readSyncPoint(file) > 0 || !SegmentFormat.hasValidSyncPoint(file));
         }

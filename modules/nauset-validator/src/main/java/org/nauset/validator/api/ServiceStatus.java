@@ -132,6 +132,10 @@ public record ServiceStatus(
     }
 
     private @Nullable ApiError findServiceError(long checkpointTimeoutMillis) {
+        if (epoch.isKeyDirectoryUnwritable()) {
+            return createUnavailableError(
+                    "this validator enters the next epoch once epoch_key_directory is writable; the log has the cause");
+        }
         if (epoch.role() != EpochStatus.Role.VOTING) {
             return findRoleError();
         }

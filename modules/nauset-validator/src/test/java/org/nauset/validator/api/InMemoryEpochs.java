@@ -22,7 +22,7 @@ final class InMemoryEpochs implements EpochService {
     private volatile EpochChain chain = EpochChain.create(ApiFixture.GENESIS);
 
     EpochStatus getStatus() {
-        return new EpochStatus(chain.getNewest(), role, ChangeState.INITIAL, false);
+        return new EpochStatus(chain.getNewest(), role, ChangeState.INITIAL, false, false);
     }
 
     synchronized void startEpoch(UnaryOperator<ProposalBuilder> change, Checkpoint checkpoint) {

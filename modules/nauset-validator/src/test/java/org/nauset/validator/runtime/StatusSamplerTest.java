@@ -11,6 +11,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
@@ -51,7 +53,7 @@ class StatusSamplerTest {
             List.of());
 
     private static final EpochStatus EPOCH_STATUS =
-            new EpochStatus(SampleChange.EPOCH, EpochStatus.Role.VOTING, ChangeState.INITIAL, false);
+            new EpochStatus(SampleChange.EPOCH, EpochStatus.Role.VOTING, ChangeState.INITIAL, false, false);
 
     private final Queue<Runnable> storeTasks = new ArrayDeque<>();
     private long freeDiskBytes = 5000;
@@ -78,6 +80,17 @@ class StatusSamplerTest {
                 assertThat(status.freeDiskBytes()).isEqualTo(expectedBytes);
                 assertThat(status.isDiskNearlyFull()).isEqualTo(expectedBytes < MIN_FREE_DISK_BYTES);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOTING", "OBSERVING"})
+    void readinessErrorNamesAnUnwritableKeyDirectory(EpochStatus.Role role, @TempDir Path directory) {
+        EpochStatus epoch = new EpochStatus(SampleChange.EPOCH, role, ChangeState.INITIAL, false, true);
+        try (LogStore store = openStore(directory)) {
+            ServiceStatus status = new StatusSampler(_ -> true, store).createStatus(CORE_STATUS, epoch, 0);
+
+            assertThat(status.findReadinessError()).asString().contains("epoch_key_directory is writable");
         }
     }
 

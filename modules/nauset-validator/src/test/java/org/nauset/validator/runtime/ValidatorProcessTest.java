@@ -126,6 +126,22 @@ class ValidatorProcessTest {
     }
 
     @Test
+    void namesAPeerAddressWhoseIndexIsNoMember() throws IOException {
+        Files.writeString(
+                cluster.getConfigFile(0),
+                "peer_addresses.2 = \"%s\"\npeer_addresses.22 = \"%<s\"\n"
+                        .formatted(cluster.getConfig(2).network().peerListenAddress()),
+                StandardOpenOption.APPEND);
+
+        process = createProcessBuilder().start();
+
+        TestSupport.waitUntil("the process listens", () -> readLog().contains("listens on"));
+        assertThat(readLog())
+                .containsPattern("WARN .*peer_addresses.22 names no member of epoch=0, whose indexes are .0, 1, 2, 3.")
+                .doesNotContain("peer_addresses.2 ");
+    }
+
+    @Test
     void namesAMissingDataDirectory() throws IOException {
         MoreFiles.deleteRecursively(
                 cluster.getConfig(0).storage().dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);

@@ -281,6 +281,8 @@ class EpochBoundaryTest {
         cluster.runFor(5000);
         assertThat(changes.getEpoch(3)).isZero();
         assertThat(cluster.getStatus(3).maintenance().restartObstacle()).contains("between two epochs");
+        assertThat(cluster.getProcess(3).getEpochStatus().isKeyDirectoryUnwritable())
+                .isTrue();
 
         cluster.getValidator(3).getSecretStore().setReadOnly(false);
 
@@ -300,11 +302,15 @@ class EpochBoundaryTest {
         cluster.startValidator(3);
         cluster.runFor(5000);
         assertThat(cluster.getValidator(3).getHighestSentRound()).isEqualTo(sentRound);
+        assertThat(cluster.getProcess(3).getEpochStatus().isKeyDirectoryUnwritable())
+                .isTrue();
 
         cluster.simulation.setChangeStepListener(() -> {});
         store.setReadOnly(false);
 
         changes.waitForVoters(3);
+        assertThat(cluster.getProcess(3).getEpochStatus().isKeyDirectoryUnwritable())
+                .isFalse();
     }
 
     /** Only three validators can deal, and no unit of the third is ever ordered. */

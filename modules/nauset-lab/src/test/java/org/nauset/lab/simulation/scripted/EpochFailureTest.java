@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
+import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.message.ResharingMessage;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
@@ -144,6 +146,35 @@ class EpochFailureTest {
         assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(10), laterUnit))
                 .isZero();
         assertThat(listRecords(ControlRecord.class)).isEmpty();
+    }
+
+    /** The test signs ready in place of a quorum that runs a later release. */
+    @Test
+    void validatorStopsBeforeAnEpochWhoseVersionItLacks() {
+        startCluster(_ -> {});
+        int version = Committee.NEWEST_PROTOCOL_VERSION + 1;
+        StartRecord start = (StartRecord)
+                changes.consortium.approveProposal(Proposal.createActivation(changes.chain.getCommittee(), 0, version));
+        changes.consortium.submitRecord(start);
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+        cluster.runFor(1000);
+        ControlRecord ready =
+                start.createReadyRecord(changes.chain.getEpochs().getNewest().keys());
+        for (int index = 1; index < 4; index++) {
+            ready = ready.addSignature(
+                    cluster.getSigningContext(),
+                    index,
+                    cluster.keys.validatorKeys().get(index).validatorKey());
+        }
+        Bytes frame = new ResharingMessage(
+                        0, changes.chain.getChange().counter(), ResharingMessage.Kind.RECORD, ready.encode())
+                .encode();
+        cluster.getProcess(0).handleMessage(1, new MessageVerifier(cluster.keys.clusterContext()).verifyFrame(frame));
+
+        assertThatThrownBy(() -> cluster.runFor(10_000))
+                .hasMessageContainingAll("epoch=1 has protocol_version=" + version, "upgrade this validator");
+        assertThat(cluster.simulation.getValidators())
+                .noneMatch(validator -> validator.getSecretStore().listNames().contains("entered-epoch"));
     }
 
     @Test

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
@@ -236,6 +238,46 @@ class MaintenanceTest {
 
         assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
         assertThat(getMaintenance(cluster, 0).wipeObstacle()).contains("signing record");
+    }
+
+    /** Validator 3 has been absent, and has signed ready. Validator 4 never does. */
+    @Test
+    void observerThatARunningChangeGivesSharesKeepsItsData() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.spareCount = 1);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        changes.changeCommittee(proposal -> proposal.setAbsentMembers(List.of(3)));
+        changes.waitForRole(3, EpochStatus.Role.OBSERVING);
+        cluster.waitUntil("the permission", () -> getMaintenance(cluster, 3).wipeObstacle() == null);
+        cluster.wipeDisk(4);
+        cluster.startValidator(4);
+
+        changes.submitProposal(proposal -> proposal.putMember(changes.consortium.createMember(4)));
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getProcess(3).getEpochStatus().role()).isEqualTo(EpochStatus.Role.OBSERVING);
+        assertThat(getMaintenance(cluster, 3).wipeObstacle()).contains("signing record");
+        changes.cancelChange();
+        cluster.waitUntil("the permission", () -> getMaintenance(cluster, 3).wipeObstacle() == null);
+    }
+
+    /** Peers send their stored heights to no joining validator, and this one has not reached the start record. */
+    @Test
+    void joinerDoesNotTakeItsPeersForTheFirstRelease() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.spareCount = 1);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        cluster.waitForIdenticalBlocks(300);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 4
+                && (delivery.message() instanceof SnapshotRequest
+                        || (delivery.message() instanceof BlockRequest request && request.firstHeight() > 1)));
+        cluster.startValidator(4);
+
+        changes.submitProposal(proposal -> proposal.putMember(changes.consortium.createMember(4)));
+        cluster.runFor(15_000);
+
+        assertThat(getMaintenance(cluster, 4).wipeObstacle())
+                .contains("of this log, from height=1")
+                .doesNotContain("0.1.0");
     }
 
     @Test

@@ -8,6 +8,7 @@
 
 **Fix:** After `PRUNED`, a source continues at the position that the error names.
 
-**Test:** `RemoteSourceTest.continuesAfterWhatTheValidatorHasPrunedSinceItsStatus`. The reproduction passes.
+**Test:** `RemoteSourceTest.continuesAfterWhatTheValidatorHasPrunedSinceItsStatus`, which fails without the fix.
+The reproduction passes.
 
 **Cost:** What a validator prunes during the command is not compared.

@@ -9,6 +9,7 @@ although the guide waits for the message.
 
 **Fix:** Each mount logs its state: converting, waiting for peers, or converted, with the number of remaining blocks.
 
-**Test:** `StoredArchiveTest.logsTheEndOfTheConversionAtEachStartUnlessABlockIsLost`.
+**Test:** `StoredArchiveTest.logsTheEndOfTheConversionAtEachStartUnlessABlockIsLost`, which fails if a failed height leaves
+the set again.
 
 **Cost:** None.

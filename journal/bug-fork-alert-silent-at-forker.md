@@ -8,6 +8,6 @@
 
 **Fix.** It also uses `nauset_muted`.
 
-**Test.** A case in `deploy/prometheus/alerts_test.yml`.
+**Test.** A case in `deploy/prometheus/alerts_test.yml`, which fails without the fix.
 
 **Cost.** None.

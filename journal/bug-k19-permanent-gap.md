@@ -12,7 +12,8 @@
 archive still give `UNAVAILABLE`. The metric includes unobtainable blocks.
 
 **Test:** `HistoryServiceTest.answersConclusivelyDespiteAGapThatNoPeerSupplies` and
-`ArchiveTest.abandonsAGapThatNoPeerSuppliesUntilItIsFilled`. The reproduction passes, also for the metric.
+`ArchiveTest.abandonsAGapThatNoPeerSuppliesUntilItIsFilled`. Both fail if no height counts as abandoned.
+The reproduction passes, also for the metric.
 
 **Cost:** A validator says `PRUNED` while the only holder is disconnected, as it already did for a gap at the start. The metric
 stays above 0 after a wipe if the peers keep less history.

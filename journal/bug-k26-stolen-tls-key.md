@@ -10,5 +10,9 @@ Known from the design, and examined by reading. Neither gives a wrong answer wit
 A token travels only inside TLS, to a validator whose endorsement the client has checked. To obtain one, a thief needs the client's host or
 that validator's TLS key, and either already gives access to the same data.
 
+A second model checked this against the code. The thief can give every answer that a lying validator can, including those that the
+manual attributes to a single validator, and it can read payloads until the key is replaced. Replacement also ends the tokens that it
+has collected: one for a replaced validator key allows only `GetEpochs` (`EpochAccessTest`).
+
 An expiry would not remove the exposure, and would break two promises. Clients of both releases send tokens without a time, and must keep
 working, so validators would have to accept those. Certificates with an expiry would make connectivity, and so ordering, depend on clocks.

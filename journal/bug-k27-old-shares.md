@@ -13,6 +13,16 @@ true. In another the cluster changed before p, and the same bytes were made late
 and it must accept the first, so it accepts the second. The same holds for a validator that has not heard of the change. No rule of
 verification can separate the two; only erasure can.
 
+**Knowing the change does not help.** A BLS signature is a function of the key and the message. Old and new shares interpolate to the
+same key, so their signatures of one header are the same 48 bytes. A client that knows the last height H of an epoch therefore cannot
+refuse "a checkpoint of the old shares above H". An epoch number in the header would be chosen by the forger. The proof of the change
+fixes only the chain up to H.
+
+**The bound.** Checkpoint H has q signers. The honest ones have executed H, and sign nothing above it in that epoch. So k is at most
+n - q, and a forgery needs at least 2q - n > f old shares. The guarantees assume that those are erased, so no promise is broken.
+
+A second model checked these arguments against the code, and added the last two.
+
 | Considered | Result |
 |---|---|
 | A new checkpoint key per epoch, with the proofs in each receipt | Protects only a verifier that already knows the later epoch. Released clients could verify no later receipt, and a forger would simply present an epoch-0 receipt |

@@ -8,8 +8,9 @@
 
 **Fix.** None. It allows no wrong answer: an instruction that would add a gap is skipped with `BEYOND_WINDOW` alike at all validators, and
 the lowest open number never adds one, so each gateway of that member still gets every instruction final, in sequence order. Other members
-are not affected. The manual promises this behaviour. This is by reading.
+are not affected. The manual promises this behaviour. A second model checked this. Only the member's own gateway keys can use up its gaps,
+and it takes at least four of them. Afterwards an envelope that overtakes a lower one has to be sent again, which adds latency.
 
-**Test.** None added.
+**Test.** `GapLimitTest.gatewayProceedsInOrderAfterRevokedGatewaysHaveUsedItsMembersGaps`. The added latency was not measured.
 
 **Cost.** None.

@@ -13,7 +13,8 @@ mount point or device instead was rejected: both change legitimately. The very f
 missing.
 
 **Test:** `ArchiveMountTest.createsNoArchiveInAnEmptyMountPoint`, which failed without the fix and replaces a test that required
-the implicit marker; `InitArchiveTest.initializesNoMountPointOfAnEarlierArchive`. The reproduction waits for the removal that no
+the implicit marker; `InitArchiveTest.initializesNoMountPointOfAnEarlierArchive`, which fails without the refusal.
+The reproduction waits for the removal that no
 longer happens, so an adapted copy waits 20 s instead, and requires an empty mount point. It passes.
 
 **Cost:** A first archive always needs `init-archive`, also one of release 0.1.0 that has no segment yet. Replacing a lost archive

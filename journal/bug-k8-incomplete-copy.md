@@ -11,7 +11,7 @@ destroyed the only copy of the other 69.
 block and its signature, merges them with the valid blocks of the existing file, and renames the result.
 
 **Test:** `OfflineArchiveTest.rejectsACopyWhoseLastFileHasAGap`, which failed without the fix, and
-`importMergesTheValidBlocksOfACopy`. The reproduction passes.
+`importMergesTheValidBlocksOfACopy`, which fails if the import keeps none of the archive's blocks. The reproduction passes.
 
 **Cost:** An import is slower than a file copy, because it hashes every block. Files that an operator copies in by hand still
 bypass it, although retention deletes no original that differs from them.

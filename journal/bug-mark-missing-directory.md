@@ -9,7 +9,8 @@ round twice.
 
 **Fix:** Both `mark-recovering` and `unmark-recovering` fail unless the directory has a segment.
 
-**Test:** `RecoveryMarkTest.changesNeitherAMissingDirectoryNorAnEmptyMountPoint`. `markStaysOnADirectoryWithoutASigningRecord`
+**Test:** `RecoveryMarkTest.changesNeitherAMissingDirectoryNorAnEmptyMountPoint`, which fails without the check.
+`markStaysOnADirectoryWithoutASigningRecord`
 relied on the created store, and now creates it itself. The reproduction passes.
 
 **Cost:** A script that marks a missing directory now fails; that directory needs no mark.

@@ -11,6 +11,7 @@ archive.
 **Fix:** Retention deletes segments of format 1 below that point once the archive has checked their blocks. A directory with a
 snapshot is never an archive.
 
-**Test:** `StoredArchiveTest.deletesAReleasedSegmentOnlyAfterItsConversion`. The reproduction passes.
+**Test:** `StoredArchiveTest.deletesAReleasedSegmentOnlyAfterItsConversion`, which fails without the deletion.
+The reproduction passes.
 
 **Cost:** None.

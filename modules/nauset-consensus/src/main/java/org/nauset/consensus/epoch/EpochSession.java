@@ -253,7 +253,9 @@ final class EpochSession implements TaskRunner {
     }
 
     private boolean isUnconfirmed() {
-        return !core.getSigningState().isConfirmed(core.getChain().getCertifiedHeight());
+        SigningState signing = core.getSigningState();
+        return signing.hasUnsyncedFence()
+                || !signing.isConfirmed(core.getChain().getCertifiedHeight());
     }
 
     /** The driver of an epoch that has ended has nothing left to do. */

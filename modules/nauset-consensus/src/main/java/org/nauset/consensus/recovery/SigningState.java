@@ -98,6 +98,7 @@ public final class SigningState {
 
     private final ValidatorStore store;
     private Content content;
+    private int unsyncedFenceCount;
 
     public SigningState(ValidatorStore store) {
         this.store = store;
@@ -152,6 +153,11 @@ public final class SigningState {
     /** True if the validator need not recover in an epoch that starts at or above height. */
     public boolean isConfirmed(long height) {
         return !isRecovering() && content.fence() <= height;
+    }
+
+    /** True while a crash would undo the latest recovery. */
+    public boolean hasUnsyncedFence() {
+        return unsyncedFenceCount > 0;
     }
 
     /** Moves the record to epoch, unless it is there already. */
@@ -225,8 +231,11 @@ public final class SigningState {
         store.requestSync(() -> {});
     }
 
+    /** An observing or muted validator signs no unit, which would sync the record. */
     void setFence(long round) {
         setContent(new Content(Mode.FENCED, round, null, content.epoch(), round));
+        unsyncedFenceCount++;
+        store.requestSync(() -> unsyncedFenceCount--);
     }
 
     private static Mode getEffectiveMode(Content content) {

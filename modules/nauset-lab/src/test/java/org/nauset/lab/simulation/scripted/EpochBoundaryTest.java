@@ -72,6 +72,30 @@ class EpochBoundaryTest {
         changes.completeChange(start);
     }
 
+    /** An observer signs no unit, which would make its fence durable. */
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 4_000_000})
+    void observerThatCrashesAfterItsReadySignatureKeepsItsFence(long writeMicros) {
+        startCluster(script -> {
+            script.snapshotInterval = 10_000;
+            script.timingsByValidator = Map.of(3, new ProcessTiming(1000, 1000, writeMicros, 0));
+        });
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 3 && delivery.message() instanceof RecoveryReply);
+        loseDisksWhileAbsent(List.of(3));
+        ControlRecord start = changes.submitProposal(proposal -> proposal.setAbsentMembers(List.of(2)));
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+        cluster.runFor(2000);
+        cluster.dropDeliveries(_ -> false);
+        waitForReadySignatures(0);
+
+        cluster.stopValidator(3);
+        cluster.getValidator(3).getDisk().losePower();
+        changes.completeChange(start);
+        cluster.startValidator(3);
+
+        changes.waitForVoters(0, 1, 3);
+    }
+
     @Test
     void mutedMemberThatLostItsDiskVotesBesideAnAbsentMember() {
         startCluster(script -> script.lies = List.of(Fault.createLie(0.5, 0.7, FaultAction.FORK, List.of(3), 2)));

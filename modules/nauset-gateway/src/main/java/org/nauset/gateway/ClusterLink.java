@@ -1,5 +1,8 @@
 package org.nauset.gateway;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,8 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -23,6 +26,7 @@ import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Submission;
 import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
@@ -58,7 +62,11 @@ final class ClusterLink implements AutoCloseable {
     private final List<Long> abandonedSequences = new ArrayList<>();
 
     private final long inheritedFenceEndSequence;
-    private final AtomicInteger openFenceCount = new AtomicInteger();
+    /** The numbers of the receipts that the session has taken. Cancelling one would only cause a lookup. */
+    private final RangeSet<Long> receivedSequences = TreeRangeSet.create();
+    /** A number leaves with its receipt, whether the receipt stream or a lookup delivers that. */
+    private final Set<Long> openFenceSequences = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable GatewayStart history;
     private volatile @Nullable RuntimeException failure;
     private volatile @Nullable String discoveryError;
@@ -107,6 +115,13 @@ final class ClusterLink implements AutoCloseable {
         if (receipts.drainTo(taken, maxCount) == 0 && earlierFailure != null) {
             throw earlierFailure;
         }
+        for (Receipt receipt : taken) {
+            EntryLeaf leaf = receipt.leaf();
+            if (!leaf.kind().isRegistration()) {
+                receivedSequences.add(Range.closedOpen(leaf.sequence(), leaf.sequence() + 1));
+                openFenceSequences.remove(leaf.sequence());
+            }
+        }
         return taken;
     }
 
@@ -118,7 +133,7 @@ final class ClusterLink implements AutoCloseable {
     boolean isFenceFinal() {
         return sentFenceEndSequence >= counters.fenceEndSequence
                 && abandonedSequences.isEmpty()
-                && openFenceCount.get() == 0;
+                && openFenceSequences.isEmpty();
     }
 
     /** Queues what the new or changed row has to sign next. Its instruction waits for its tag, so no loss can separate them. */
@@ -282,14 +297,20 @@ final class ClusterLink implements AutoCloseable {
     }
 
     private void sendFence(Gateway opened, GatewayStart knownHistory, Bytes tag) {
-        abandonedSequences.forEach(sequence -> watchFence(opened.cancel(sequence)));
+        abandonedSequences.forEach(sequence -> cancelFenceSequence(opened, sequence, Bytes.EMPTY));
         abandonedSequences.clear();
         long endSequence = Math.min(counters.fenceEndSequence, getWindowEndSequence());
         if (sentFenceEndSequence < endSequence) {
             for (long sequence : listFenceSequences(knownHistory, sentFenceEndSequence, endSequence)) {
-                watchFence(opened.cancel(sequence, sequence == counters.fenceEndSequence - 1 ? tag : Bytes.EMPTY));
+                cancelFenceSequence(opened, sequence, sequence == counters.fenceEndSequence - 1 ? tag : Bytes.EMPTY);
             }
             sentFenceEndSequence = endSequence;
+        }
+    }
+
+    private void cancelFenceSequence(Gateway opened, long sequence, Bytes tag) {
+        if (!receivedSequences.contains(sequence)) {
+            watchFence(opened.cancel(sequence, tag));
         }
     }
 
@@ -324,9 +345,9 @@ final class ClusterLink implements AutoCloseable {
     }
 
     private void watchFence(Submission cancellation) {
-        openFenceCount.incrementAndGet();
+        openFenceSequences.add(cancellation.sequence());
         watchSubmission(cancellation, receipt -> {
-            if (openFenceCount.decrementAndGet() == 0) {
+            if (openFenceSequences.remove(cancellation.sequence()) && openFenceSequences.isEmpty()) {
                 wakeUpHandler.run();
             }
         });

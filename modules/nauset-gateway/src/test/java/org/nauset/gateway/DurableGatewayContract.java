@@ -70,10 +70,9 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         assertThatThrownBy(() -> waitForResult(first.submit("k0", createPayload(1))))
                 .hasCauseInstanceOf(KeyConflictException.class);
         DurableSubmission interrupted = waitForResult(first.find("k0"));
-        first.close();
+        closeConnections(first);
         assertRefused(interrupted.outcome(), ErrorCode.UNAVAILABLE);
 
-        // An envelope of the first instance must not arrive after the censorship.
         startTimeout = Duration.ZERO;
         DurableGateway second = openGateway(getJournal("a"), 0);
         waitUntil(() -> second.getStatus().gateway() != null);
@@ -217,7 +216,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         int envelopeCount = countEnvelopes();
         submitKeys(first, 1, 1);
         waitUntil(() -> countEnvelopes() > envelopeCount);
-        first.close();
+        closeConnections(first);
         cluster.setLatencyMillis(0);
         Receipt revocation = revokeKey(cluster.getGatewayCredentials(0));
 
@@ -413,8 +412,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     @Test
     void prunedReceiptCostsOnlyItsOwnKey() throws Exception {
         DurableGateway first = openActiveGateway("a");
-        payKeys(first, 0, 1);
-        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        payAndCommitKeys(first, 1);
         setBehavior(Behavior.CENSOR);
         long sequence = submitKeys(first, 1, 2).get(1).sequence();
         endCensorship(first);
@@ -465,6 +463,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         DurableGateway gateway = openGateway(addFaults(getJournal("a"), faults), 0);
         faults.heartbeatSignal = new CountDownLatch(1);
         try {
+            waitUntil(() -> faults.isHeartbeatSuspended);
             waitForPhase(gateway, Phase.CONNECTING);
             assertThat(gateway.find("k0")).isCompletedExceptionally();
         } finally {

@@ -26,6 +26,7 @@ final class FaultyDatabase implements Database {
         /** Suspends every statement. */
         volatile CountDownLatch heartbeatSignal = new CountDownLatch(0);
 
+        volatile boolean isHeartbeatSuspended;
         final AtomicInteger heartbeatCount = new AtomicInteger();
     }
 
@@ -70,7 +71,9 @@ final class FaultyDatabase implements Database {
 
     @Override
     public void sendHeartbeat() throws SQLException {
-        Uninterruptibles.awaitUninterruptibly(faults.heartbeatSignal);
+        CountDownLatch signal = faults.heartbeatSignal;
+        faults.isHeartbeatSuspended = signal.getCount() > 0;
+        Uninterruptibles.awaitUninterruptibly(signal);
         faults.heartbeatCount.incrementAndGet();
         database.sendHeartbeat();
     }
@@ -103,7 +106,7 @@ final class FaultyDatabase implements Database {
         }
     }
 
-    private static Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
+    static Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException exception) {

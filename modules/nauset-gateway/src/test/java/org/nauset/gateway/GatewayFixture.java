@@ -20,6 +20,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Outcome;
@@ -101,6 +102,12 @@ abstract class GatewayFixture {
                         assertThat(waitForResult(submission.outcome()).status()).isEqualTo(Outcome.Status.FINAL));
     }
 
+    /** A caller gets an outcome before its commit, which precedes the next reply. */
+    static void payAndCommitKeys(DurableGateway gateway, int count) {
+        payKeys(gateway, 0, count);
+        assertRefused(gateway.find("unknown"), ErrorCode.NOT_FOUND);
+    }
+
     static void assertRefused(CompletableFuture<?> reply, ErrorCode expectedCode) {
         assertThatThrownBy(() -> waitForResult(reply))
                 .isInstanceOfSatisfying(
@@ -142,11 +149,16 @@ abstract class GatewayFixture {
                 .toList();
     }
 
-    /** The discovery's handshakes let the closed gateway's last envelopes arrive while they are still dropped. */
     void endCensorship(DurableGateway censored) {
-        censored.close();
-        GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT);
+        closeConnections(censored);
         setBehavior(Behavior.HONEST);
+    }
+
+    /** No envelope of gateway arrives after this. The discovery lets the validators register its newest connections. */
+    void closeConnections(DurableGateway gateway) {
+        gateway.close();
+        GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT);
+        waitUntil(() -> cluster.getValidators().stream().noneMatch(FakeValidator::hasConnections));
     }
 
     Receipt revokeKey(Credentials credentials) {

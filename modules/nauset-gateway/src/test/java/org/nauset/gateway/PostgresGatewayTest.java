@@ -2,8 +2,10 @@ package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.nauset.client.fake.FakeCluster.waitUntil;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -44,19 +46,22 @@ class PostgresGatewayTest extends DurableGatewayContract {
 
     private final Map<String, String> databasesByName = new HashMap<>();
 
+    /** Another process can bind a free port before the server does. */
     @BeforeAll
     static void startServer(@TempDir Path directory) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
         dataDirectory = directory.resolve("data");
         Path logFile = directory.resolve("log");
-        server = new ProcessBuilder("../../scripts/run-postgres", dataDirectory.toString(), String.valueOf(port))
-                .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
-        waitUntil(() -> !server.isAlive() || isAcceptingConnections());
-        assertThat(server.isAlive()).as(Files.readString(logFile)).isTrue();
+        do {
+            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                port = socket.getLocalPort();
+            }
+            server = new ProcessBuilder("../../scripts/run-postgres", dataDirectory.toString(), String.valueOf(port))
+                    .redirectErrorStream(true)
+                    .redirectOutput(logFile.toFile())
+                    .start();
+            waitUntil(() -> !server.isAlive() || readLog(logFile).contains("ready to accept connections"));
+        } while (readLog(logFile).contains("could not bind"));
+        assertThat(server.isAlive()).as(readLog(logFile)).isTrue();
     }
 
     @AfterAll
@@ -71,7 +76,8 @@ class PostgresGatewayTest extends DurableGatewayContract {
         if (!databasesByName.containsKey(name)) {
             createDatabase(name, "template0");
         }
-        return JournalSettings.createForPostgres(formatUrl(databasesByName.get(name)));
+        JournalSettings settings = JournalSettings.createForPostgres(formatUrl(databasesByName.get(name)));
+        return new JournalSettings(id -> unlockBeforeClose(settings.opener.openDatabase(id)), settings.keyRetention);
     }
 
     @Override
@@ -125,8 +131,7 @@ class PostgresGatewayTest extends DurableGatewayContract {
     @Test
     void unfinishedRestoreOfACurrentDumpEndsTheSession() throws Exception {
         DurableGateway gateway = openActiveGateway("a");
-        payKeys(gateway, 0, 1);
-        waitUntil(() -> gateway.getStatus().pendingCount() == 0);
+        payAndCommitKeys(gateway, 1);
         executeSql(
                 "a",
                 "CREATE TABLE backup AS SELECT * FROM nauset_gateway; DELETE FROM nauset_outcomes;"
@@ -225,13 +230,22 @@ class PostgresGatewayTest extends DurableGatewayContract {
         executeOnServer("CREATE DATABASE " + databasesByName.get(name) + " TEMPLATE " + template);
     }
 
-    private static boolean isAcceptingConnections() {
-        try {
-            executeOnServer("SELECT 1");
-            return true;
-        } catch (SQLException exception) {
-            return false;
-        }
+    private static String readLog(Path file) {
+        return contentOf(file.toFile());
+    }
+
+    /** The server releases a closed connection's lock later, so the next instance could start as a standby. */
+    private static Database unlockBeforeClose(Database database) {
+        return Reflection.newProxy(Database.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("close")) {
+                try (Statement statement = database.getConnection().createStatement()) {
+                    statement.execute("ROLLBACK; SELECT pg_advisory_unlock_all()");
+                } catch (SQLException exception) {
+                    // A standby has ended the session, and so its lock.
+                }
+            }
+            return FaultyDatabase.invokeMethod(database, method, arguments);
+        });
     }
 
     private static boolean tryLock(Database database) {

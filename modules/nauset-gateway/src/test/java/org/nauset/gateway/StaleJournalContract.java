@@ -39,8 +39,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     @ValueSource(ints = {0, 1, MAX_PENDING_SPAN / 2})
     void rollbackInPlaceFencesEveryWithheldInstruction(int earlierKeyCount) throws Exception {
         DurableGateway first = openActiveGateway("a");
-        payKeys(first, 0, earlierKeyCount);
-        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        payAndCommitKeys(first, earlierKeyCount);
         setBehavior(Behavior.CENSOR);
         executeBackup("a", "snapshot");
         List<DurableSubmission> lost = submitKeys(first, earlierKeyCount, MAX_PENDING_SPAN);
@@ -63,7 +62,7 @@ abstract class StaleJournalContract extends GatewayFixture {
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
         List<DurableSubmission> signed = submitKeys(first, 0, MIN_RESERVED_COUNT);
-        first.close();
+        closeConnections(first);
         setBehavior(Behavior.LOW_HINT);
 
         DurableGateway second = openActiveGateway("empty");
@@ -72,6 +71,17 @@ abstract class StaleJournalContract extends GatewayFixture {
         releaseInstructions(signed, 0);
         payKeys(second, 0, MIN_RESERVED_COUNT);
         assertOrderedOnce(MIN_RESERVED_COUNT);
+    }
+
+    @Test
+    void fenceEndsWithoutLookingUpTheNumbersWhoseReceiptsItHas() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payKeys(first, 0, MAX_PENDING_SPAN);
+        first.close();
+        setBehavior(Behavior.LOW_HINT);
+
+        payKeys(openActiveGateway("empty"), 0, MAX_PENDING_SPAN + 1);
+        assertOrderedOnce(MAX_PENDING_SPAN + 1);
     }
 
     @Test
@@ -109,8 +119,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     void restoreThatEndsNoConnectionEndsTheSession() throws Exception {
         DurableGateway gateway = openActiveGateway("a");
         executeSql("a", "CREATE TABLE backup AS SELECT * FROM nauset_gateway");
-        payKeys(gateway, 0, 1);
-        waitUntil(() -> gateway.getStatus().pendingCount() == 0);
+        payAndCommitKeys(gateway, 1);
         executeSql(
                 "a",
                 "BEGIN; DELETE FROM nauset_outcomes; DELETE FROM nauset_gateway;"
@@ -264,8 +273,7 @@ abstract class StaleJournalContract extends GatewayFixture {
             })
     void incompleteJournalIsNotOpened(String damage) throws Exception {
         DurableGateway first = openActiveGateway("a");
-        payKeys(first, 0, 3);
-        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        payAndCommitKeys(first, 3);
         setBehavior(Behavior.CENSOR);
         submitKeys(first, 3, 1);
         endCensorship(first);
@@ -277,8 +285,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     @Test
     void runningInstanceWaitsForTheWholeRestore() throws Exception {
         DurableGateway first = openActiveGateway("whole");
-        payKeys(first, 0, 3);
-        waitUntil(() -> first.getStatus().pendingCount() == 0);
+        payAndCommitKeys(first, 3);
         first.close();
         copyJournal("whole", "partial");
         executeSql("partial", "DELETE FROM nauset_outcomes");

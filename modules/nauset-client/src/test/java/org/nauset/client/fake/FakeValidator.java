@@ -1,15 +1,18 @@
 package org.nauset.client.fake;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.grpc.ServerTransportFilter;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -17,9 +20,12 @@ import io.grpc.stub.StreamObserver;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,6 +90,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private final List<Runnable> streams = new CopyOnWriteArrayList<>();
 
     private final AtomicInteger envelopeCount = new AtomicInteger();
+    private final Set<SocketAddress> connectedAddresses = ConcurrentHashMap.newKeySet();
     private final Server server;
     private final AtomicInteger lookupCount = new AtomicInteger();
 
@@ -119,6 +126,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                 SslContextBuilder.forServer(identity.createKeyManager()), SslProvider.JDK)
                         .build())
                 .directExecutor()
+                .addTransportFilter(new ConnectionTracker())
                 .addService(ServerInterceptors.intercept(this, new Authenticator()))
                 .addService(ServerInterceptors.intercept(new HistoryService(), new Authenticator()))
                 .build()
@@ -186,6 +194,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     public int getEnvelopeCount() {
         return envelopeCount.get();
+    }
+
+    /** If false, the validator has handled all that the clients of its earlier connections sent. */
+    public boolean hasConnections() {
+        return !connectedAddresses.isEmpty();
     }
 
     public NetworkAddress getAddress() {
@@ -506,6 +519,22 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                             .findFirst()
                             .map(block -> ApiMessages.encodeReceipts(List.of(block.createReceipt((int)
                                     (request.getPosition() - block.getHeader().firstPosition()))))));
+        }
+    }
+
+    private final class ConnectionTracker extends ServerTransportFilter {
+        @Override
+        public Attributes transportReady(Attributes attributes) {
+            connectedAddresses.add(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+            return attributes;
+        }
+
+        /** attributes is null if the connection never became ready. */
+        @Override
+        public void transportTerminated(Attributes attributes) {
+            if (attributes != null) {
+                connectedAddresses.remove(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+            }
         }
     }
 

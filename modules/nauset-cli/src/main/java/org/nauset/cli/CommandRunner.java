@@ -34,7 +34,9 @@ public final class CommandRunner {
                 .setExecutionExceptionHandler((failure, ignoredCommandLine, ignoredResult) -> {
                     LoggerFactory.getLogger(CommandRunner.class).debug("the command failed", failure);
                     printError(name, describeFailure(failure));
-                    return CommandLine.ExitCode.SOFTWARE;
+                    return failure instanceof UsageException
+                            ? CommandLine.ExitCode.USAGE
+                            : CommandLine.ExitCode.SOFTWARE;
                 })
                 .execute(arguments);
     }

@@ -71,6 +71,19 @@ class BadInputTest {
     }
 
     @Test
+    void distinguishesAUsageErrorFromAFailure() throws Exception {
+        String config = "--config=" + layout.getReaderConfigFile();
+        assertThat(List.of(
+                        runCommand("tail", config, "--from=-5").assertFailure("from=-5"),
+                        runCommand("submit", config, "--timeout-seconds=0").assertFailure("timeout_seconds=0"),
+                        runCommand("export", config, "--to=1", "--to-time=2027-01-01T00:00:00Z")
+                                .assertFailure("expected either"),
+                        runCommand("tail", "--config=absent.toml", "--from=0").assertFailure("absent.toml")))
+                .extracting(CommandResult::exitCode)
+                .containsExactly(2, 2, 2, 1);
+    }
+
+    @Test
     void neverOverwritesACluster() throws Exception {
         String genesis = Files.readString(layout.getGenesisFile());
         runCommand("cluster", "init", "--dir", layout.directory(), "--validators=4", "--gateways=1")

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ProgressReporter;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.client.EntryOptions;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,7 +57,7 @@ public final class AuditCommand {
         long lastHeight = source.getLastHeight();
         long firstHeight = fromHeight == null
                 ? source.getFirstExpectedHeight()
-                : MalformedException.checkRange("from-height", fromHeight, 1, ByteReader.MAX_COUNTER);
+                : UsageException.checkOptionRange("from-height", fromHeight, 1, ByteReader.MAX_COUNTER);
         ProgressReporter progress = new ProgressReporter();
         try (StandardOutput output = new StandardOutput()) {
             ChainAudit audit = new ChainAudit(
@@ -117,7 +117,7 @@ public final class AuditCommand {
                             defaultValue = "0",
                             description = "Read running validators from this position.")
                     long fromPosition) {
-        MalformedException.checkRange("from", fromPosition, 0, Long.MAX_VALUE);
+        UsageException.checkOptionRange("from", fromPosition, 0, Long.MAX_VALUE);
         sourceOptions.useSources(fromPosition, (_, sources) -> compareSources(sources));
     }
 

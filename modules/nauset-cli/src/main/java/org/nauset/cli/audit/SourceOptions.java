@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
@@ -71,7 +71,7 @@ final class SourceOptions {
             Genesis genesis = GenesisFile.read(genesisFile);
             action.accept(genesis, openDirectories(genesis));
         } else {
-            throw new CommandException("expected either --config, or --genesis and --data-dir without --validator");
+            throw new UsageException("expected either --config, or --genesis and --data-dir without --validator");
         }
     }
 

@@ -3,10 +3,10 @@ package org.nauset.cli.client;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
+import org.nauset.cli.UsageException;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.MalformedException;
 import picocli.CommandLine.Option;
 
 /** The options that select one entry, as a picocli mixin. */
@@ -34,16 +34,17 @@ public final class EntryOptions {
     /** Calls the lookup that the options select. */
     public <T> T findEntry(LongFunction<T> positionLookup, SequenceLookup<T> sequenceLookup) {
         if (position != null && gatewayId == null && sequence == null) {
-            return positionLookup.apply(MalformedException.checkRange("position", position, 0, ByteReader.MAX_COUNTER));
+            return positionLookup.apply(
+                    UsageException.checkOptionRange("position", position, 0, ByteReader.MAX_COUNTER));
         }
         if (position != null || gatewayId == null || sequence == null) {
-            throw new CommandException("expected either --position, or --gateway and --sequence");
+            throw new UsageException("expected either --position, or --gateway and --sequence");
         }
         if (!gatewayId.matches("[0-9a-fA-F]{64}")) {
             throw new CommandException("gateway=" + gatewayId + "; expected 64 hexadecimal digits");
         }
         return sequenceLookup.findEntry(
                 Digest.decode(Bytes.parseHex(gatewayId)),
-                MalformedException.checkRange("sequence", sequence, 0, ByteReader.MAX_COUNTER));
+                UsageException.checkOptionRange("sequence", sequence, 0, ByteReader.MAX_COUNTER));
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.UsageException;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -16,7 +17,6 @@ import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.internal.query.GatewayClaim;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.encoding.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -53,11 +53,11 @@ public final class SubmitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Duration timeout = Duration.ofSeconds(
-                MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+                UsageException.checkOptionRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
         Duration lifetime = lifetimeSeconds == null
                 ? null
                 : Duration.ofSeconds(
-                        MalformedException.checkRange("expire_after_seconds", lifetimeSeconds, 1, Integer.MAX_VALUE));
+                        UsageException.checkOptionRange("expire_after_seconds", lifetimeSeconds, 1, Integer.MAX_VALUE));
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);

@@ -8,9 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
@@ -21,7 +21,7 @@ import org.nauset.client.reader.EntryReader;
 import org.nauset.client.reader.HistoryClient;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.ByteReader;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +68,7 @@ public final class TailCommand implements Runnable {
 
     @Override
     public void run() {
-        MalformedException.checkRange("count", entryCount, 0, Long.MAX_VALUE);
+        UsageException.checkOptionRange("count", entryCount, 0, Long.MAX_VALUE);
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config);
                 EntryReader reader =
@@ -101,9 +101,9 @@ public final class TailCommand implements Runnable {
         if (start.time == null && !start.position.equals("latest")) {
             Long position = Longs.tryParse(start.position);
             if (position == null) {
-                throw new CommandException("from=" + start.position + "; expected a position or latest");
+                throw new UsageException("from=" + start.position + "; expected a position or latest");
             }
-            return position;
+            return UsageException.checkOptionRange("from", position, 0, ByteReader.MAX_COUNTER);
         }
         try (HistoryClient history = new HistoryClient(context, credentials)) {
             return start.time == null ? history.findEndPosition() : history.findPosition(start.time);

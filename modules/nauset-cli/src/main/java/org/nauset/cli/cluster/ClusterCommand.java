@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.StandardOutput;
-import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.cli.UsageException;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -55,7 +55,7 @@ public final class ClusterCommand {
                     Path hostsFile) {
         long gatewayLimit =
                 (long) ProtocolParameters.createDefaults(validatorCount).maxGatewaysPerMember() * validatorCount;
-        MalformedException.checkRange("gateway_count", gatewayCount, 0, Math.min(gatewayLimit, MAX_GATEWAY_COUNT));
+        UsageException.checkOptionRange("gateway_count", gatewayCount, 0, Math.min(gatewayLimit, MAX_GATEWAY_COUNT));
         List<String> hosts = hostsFile == null ? List.of(ValidatorAddresses.LOOPBACK_HOST) : HostsFile.read(hostsFile);
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(validatorCount, hosts, basePort);
         TestClusterOptions options = TestClusterOptions.createDefaults(option.directory, addresses, gatewayCount);

@@ -6,6 +6,7 @@ import java.util.Locale;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.client.HistoryQueries;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
@@ -20,7 +21,6 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -55,7 +55,7 @@ public final class MemberCommand {
 
         Duration getTimeout() {
             return Duration.ofSeconds(
-                    MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+                    UsageException.checkOptionRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.UsageException;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -20,7 +21,6 @@ import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ApprovalFile;
 import org.nauset.protocol.file.ConfigException;
@@ -147,7 +147,7 @@ public final class ReconfigureCommand {
                             description = "The limit of that wait. Default: 120.")
                     int timeoutSeconds) {
         Duration timeout = Duration.ofSeconds(
-                MalformedException.checkRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+                UsageException.checkOptionRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
         useClient(configOption, (client, _) -> {
             ClusterView view = expectedEpoch > 0 ? client.waitForEpoch(expectedEpoch, timeout) : client.queryCluster();
             printLine(StatusLine.create(view));

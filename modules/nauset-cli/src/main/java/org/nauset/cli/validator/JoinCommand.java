@@ -10,6 +10,7 @@ import org.nauset.cli.EpochsOption;
 import org.nauset.cli.KeyFiles;
 import org.nauset.cli.MemberProfile;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.enrolment.ClientFiles;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.resharing.EpochSecrets;
@@ -128,7 +129,7 @@ final class JoinCommand implements Runnable {
                 && metricsAddress == null) {
             writeAnnouncement(configFile.resolveSibling(""), updateValidator(ValidatorConfig.read(configFile)));
         } else {
-            throw new CommandException(
+            throw new UsageException(
                     "expected either --dir with --genesis and --index, or --config, each with only its own options");
         }
     }

@@ -16,6 +16,7 @@ import org.nauset.cli.EpochsOption;
 import org.nauset.cli.MemberProfile;
 import org.nauset.cli.ProgressReporter;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.client.EntryLine;
 import org.nauset.cli.client.TimeConverter;
 import org.nauset.client.ClientConfig;
@@ -113,7 +114,7 @@ public final class ExportCommand implements Runnable {
     @Override
     public void run() {
         if ((fromPosition != null && fromTime != null) || (toPosition != null && toTime != null)) {
-            throw new CommandException("expected either a position or a time for each end of the range");
+            throw new UsageException("expected either a position or a time for each end of the range");
         }
         if (configFile != null && genesisFile == null && directories.isEmpty()) {
             ClientConfig config = ClientConfig.read(configFile);
@@ -140,7 +141,7 @@ public final class ExportCommand implements Runnable {
             }
             exportEntries(new StoredSource(genesis, directories));
         } else {
-            throw new CommandException("expected either --config, or --genesis and a directory");
+            throw new UsageException("expected either --config, or --genesis and a directory");
         }
     }
 
@@ -161,7 +162,7 @@ public final class ExportCommand implements Runnable {
 
     private void exportEntries(ExportSource source) {
         if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
-            throw new CommandException("from-time=" + fromTime + "; expected at most to-time=" + toTime);
+            throw new UsageException("from-time=" + fromTime + "; expected at most to-time=" + toTime);
         }
         long firstPosition = fromTime != null
                 ? source.findPosition(fromTime)

@@ -1,0 +1,21 @@
+package org.nauset.cli;
+
+import org.nauset.protocol.encoding.MalformedException;
+
+/** The options are invalid whatever the files and the cluster hold. The command exits with 2. */
+public final class UsageException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public UsageException(String message) {
+        super(message);
+    }
+
+    /** Returns value. */
+    public static long checkOptionRange(String name, long value, long minimum, long maximum) {
+        try {
+            return MalformedException.checkRange(name, value, minimum, maximum);
+        } catch (MalformedException exception) {
+            throw new UsageException(String.valueOf(exception.getMessage()));
+        }
+    }
+}

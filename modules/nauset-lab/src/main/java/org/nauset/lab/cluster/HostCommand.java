@@ -230,7 +230,7 @@ public final class HostCommand implements Callable<Integer> {
                             clock.toFaultTimeSeconds(sample.unixMillis()),
                             sample.getValue(MetricsSample.Column.NEXT_POSITION),
                             sample.getValue(MetricsSample.Column.CLIENT_CONNECTION_COUNT)));
-            if (supervisor.isCatchingUp()) {
+            if (supervisor.isCatchingUp() || supervisor.isBeforeLastEpoch()) {
                 detector.recordCatchUp(nowSeconds);
             }
             DrainDetector.State state = detector.getState(nowSeconds);

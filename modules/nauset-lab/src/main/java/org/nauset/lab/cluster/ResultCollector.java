@@ -11,6 +11,7 @@ import org.nauset.lab.process.ValidatorSetup;
 import org.nauset.lab.process.ValidatorSupervisor;
 import org.nauset.lab.recording.OrderRecord;
 import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -48,7 +49,7 @@ final class ResultCollector {
         if (isHonest() && servesOrder()) {
             try {
                 getReader().readNewBlocks(STATUS_TIMEOUT);
-            } catch (ClientException e) {
+            } catch (ClientException | ConfigException e) {
                 reportFailure(e);
             }
         }
@@ -64,7 +65,7 @@ final class ResultCollector {
             if (isRunning) {
                 openReader.writeResults(resultsDirectory, STATUS_TIMEOUT);
             }
-        } catch (ClientException e) {
+        } catch (ClientException | ConfigException e) {
             reportFailure(e);
         }
         supervisor.createReport(isRunning).write(resultsDirectory);
@@ -78,7 +79,7 @@ final class ResultCollector {
         return setup.scenario().isHonest(setup.validatorIndex());
     }
 
-    private void reportFailure(ClientException failure) {
+    private void reportFailure(RuntimeException failure) {
         supervisor.addViolation("its order cannot be read: " + failure.getMessage());
     }
 

@@ -55,6 +55,7 @@ final class Reconfigurer {
 
     // The state of the current action.
     private final Set<Integer> absentMembers = new TreeSet<>();
+    private final Set<Integer> cancelledBlockingMembers = new TreeSet<>();
     private @Nullable Proposal proposal;
     private double approvedSeconds;
 
@@ -87,6 +88,7 @@ final class Reconfigurer {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.round(
                 1000 * (Math.min(atSeconds, scenario.load().getDrainEndSeconds()) - clock.getFaultTimeSeconds()))));
         absentMembers.clear();
+        cancelledBlockingMembers.clear();
         proposal = null;
         approvedSeconds = atSeconds;
         String failure = "the run ended before it";
@@ -95,7 +97,10 @@ final class Reconfigurer {
         while (clock.getFaultTimeSeconds() < scenario.load().getDrainEndSeconds()) {
             try {
                 epoch = clusterClient.fetchEpochs().getNewest().getNumber();
-                if (isComplete(epoch)) {
+                if (epoch < MembershipPlan.ACTIVATION_EPOCH) {
+                    // A proposal would compete with the activation for that epoch.
+                    failure = "the cluster has not activated its protocol version";
+                } else if (isComplete(epoch)) {
                     failure = "";
                     break;
                 } else if (clock.getFaultTimeSeconds() >= attemptEndSeconds) {
@@ -123,7 +128,10 @@ final class Reconfigurer {
     /** Starts the change, or cancels it if members block it. Returns whether it is running. */
     private boolean advanceChange(int changeIndex, ClusterView view, ChangeClient client) {
         if (view.state().phase() == ChangeState.Phase.STABLE) {
-            absentMembers.addAll(view.errors().keySet());
+            // A validator that missed only an earlier query must not count, or too many may be absent for ever.
+            absentMembers.clear();
+            absentMembers.addAll(
+                    Sets.union(cancelledBlockingMembers, view.errors().keySet()));
             proposal = createProposal(changeIndex, view);
             approvedSeconds = clock.getFaultTimeSeconds();
             approveRecord(new StartRecord(proposal, Signatures.NONE), view, client);
@@ -136,7 +144,7 @@ final class Reconfigurer {
                         > proposal.committee().getFaultBound()) {
             return proposal != null;
         }
-        absentMembers.addAll(blockingMembers);
+        cancelledBlockingMembers.addAll(blockingMembers);
         approveRecord(new CancelRecord(view.state().counter(), Signatures.NONE), view, client);
         return false;
     }

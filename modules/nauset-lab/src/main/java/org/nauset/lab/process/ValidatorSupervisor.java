@@ -103,8 +103,22 @@ public final class ValidatorSupervisor implements AutoCloseable {
 
     /** Returns whether nothing keeps this honest validator from following the order. */
     public boolean isUnimpaired() {
+        return isFaultFree() && !isOutsideCommittee();
+    }
+
+    /** Returns whether the validator is free of faults, and has neither retired nor entered the scenario's last epoch. */
+    public boolean isBeforeLastEpoch() {
+        int lastEpoch =
+                MembershipPlan.ACTIVATION_EPOCH + membership.reconfigurations().size();
+        return isFaultFree()
+                && findCurrentSample()
+                        .filter(sample -> sample.phase().equals("retired")
+                                || sample.getValue(MetricsSample.Column.EPOCH) >= lastEpoch)
+                        .isEmpty();
+    }
+
+    private boolean isFaultFree() {
         return !hasFailed
-                && !isOutsideCommittee()
                 && setup.scenario().isHonest(setup.validatorIndex())
                 && !hasActiveFault(
                         fault -> fault.action() != FaultAction.CLOCK_SKEW && fault.action() != FaultAction.PACKET_LOSS);

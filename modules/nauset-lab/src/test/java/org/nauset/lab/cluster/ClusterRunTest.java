@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.cli.cluster.ValidatorAddresses;
 import org.nauset.lab.history.OrderReader;
@@ -22,10 +23,14 @@ import org.nauset.validator.peer.LoopbackPorts;
 
 /** Runs four real validator processes. */
 class ClusterRunTest {
+    private static final int DRAIN_SECONDS = 60;
+    /** Separate parts follow the wall clock, so on a busy machine their JVMs start during the drain. */
+    private static final int HOST_START_TIMEOUT_SECONDS = 180;
+
     private final List<LabProcess> processes = new ArrayList<>();
     private final List<OrderReader> readers = new ArrayList<>();
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
     @AfterEach
@@ -40,7 +45,7 @@ class ClusterRunTest {
                 {"round_trip_ms": [[20]], "jitter_ms": 2}""", """
                 {"at_seconds": 1, "until_seconds": 2, "action": "power_loss", "validators": [0]},
                 {"at_seconds": 3, "until_seconds": 4, "action": "pause", "validators": [1]},
-                {"at_seconds": 4, "until_seconds": 5, "action": "partition", "validators": [2]}""");
+                {"at_seconds": 4, "until_seconds": 5, "action": "partition", "validators": [2]}""", DRAIN_SECONDS);
         Path output = directory.resolve("output");
 
         JsonNode summary = startLab("run", scenario, "--output-dir", output).waitForSummary();
@@ -54,7 +59,7 @@ class ClusterRunTest {
     @Test
     void removesProcessesAndDataWhenTerminated() throws Exception {
         Path output = directory.resolve("output");
-        Process run = startLab("run", writeScenario("\"none\"", ""), "--output-dir", output)
+        Process run = startLab("run", writeScenario("\"none\"", "", DRAIN_SECONDS), "--output-dir", output)
                 .process();
         assertThat(waitUntil(() -> run.children().count() >= 4, LabProcess.TIMEOUT))
                 .isTrue();
@@ -107,7 +112,7 @@ class ClusterRunTest {
         JsonNode summary = startLab("merge", scenario, "--results-dir", results).waitForSummary();
 
         assertEverythingFinalized(summary);
-        // Epoch 1 activates protocol version 2.
+        // Epoch 1 activates the newest protocol version.
         assertThat(summary.path("final_epoch").intValue()).isEqualTo(2);
     }
 
@@ -133,7 +138,7 @@ class ClusterRunTest {
     /** Returns the scenario file. */
     private Path prepareCluster(String faults, int hostCount) throws IOException, InterruptedException {
         Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1\n");
-        Path scenario = writeScenario("\"none\"", faults);
+        Path scenario = writeScenario("\"none\"", faults, DRAIN_SECONDS + HOST_START_TIMEOUT_SECONDS);
         int basePort = LoopbackPorts.reservePorts(hostCount * ValidatorAddresses.PORTS_PER_VALIDATOR);
         startLab(
                         "prepare",
@@ -205,12 +210,12 @@ class ClusterRunTest {
         return processes.getLast();
     }
 
-    private Path writeScenario(String network, String faults) throws IOException {
+    private Path writeScenario(String network, String faults, int drainSeconds) throws IOException {
         return Files.writeString(directory.resolve("scenario.json"), """
                 {"validator_count": 4, "gateway_count": 8, "reader_count": 1, "network": %s,
-                 "load": {"rate": 50, "warmup_seconds": 1, "duration_seconds": 6, "drain_seconds": 240},
+                 "load": {"rate": 50, "warmup_seconds": 1, "duration_seconds": 6, "drain_seconds": %s},
                  "faults": [%s]}
-                """.formatted(network, faults));
+                """.formatted(network, drainSeconds, faults));
     }
 
     private static boolean containsText(Path file, String expectedText) {

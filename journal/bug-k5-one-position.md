@@ -8,20 +8,18 @@ exited with 0.
 
 **Cause.** The claim was checked only before a line was signed.
 
-**Fix.** With each grant, a validator reports the highest next ordinal that it has reported to any other claim. `submit` prints a
-receipt only once a quorum has granted its claim with that entry, and no other claim before. Two quorums share an honest
-validator, so at most one process prints it. The other fails, and names the lines. No timing is involved.
+**Fix.** Each validator assigns each of a gateway's entries to at most one claim, and syncs that to `claims/` before it answers. `submit`
+prints a receipt only once a quorum has assigned the entry to it. Two quorums share an honest validator, so at most one process prints
+it. The other fails, and names the lines. No timing is involved.
 
 **Rejected or failed.** Failing whenever the claim has lapsed would end `submit` at every pause or restart of the cluster, which
-the promise check rightly expects it to survive.
+the promise check rightly expects it to survive. The first fix kept, in memory, the ordinals that other claims had seen with a grant.
+That failed once more than f validators had restarted, and caused [a stall](bug-submit-split-claim.md). A durable record of grants would
+make a validator that was down when a claim began contest that claim's entries. An assignment covers only what a process has asked for, so it does not.
 
-**Test.** `GatewayClaimsTest.reportsTheOrdinalsThatAnotherClaimHasSeen`, `GatewayClaimTest` and
-`SubmitReportTest.qualifiesAFinalLineThatMayBeFromAnotherProcess`.
+**Test.** `EntryOwnersTest`, `GatewayClaimTest` and `SubmitReportTest.qualifiesAFinalLineThatMayBeFromAnotherProcess`.
+`EntryOwnersTest.assignsEachEntryToOneClaim` replaces two tests of `GatewayClaimsTest`, of which the one with a restart was an expected failure.
 
-**Cost.** One more round trip to a quorum before a receipt is printed, and a new field in `GatewayStatus`. Validators of earlier
-releases omit it, and give no protection.
-
-**Still open.** Validators remember claims only in memory. If the first process stays cut off until more than f validators have
-restarted after the second one's payment, both still print that position. `GatewayClaimsTest.reportsTheOrdinalsThatAnotherClaimHasSeenBeforeARestart`
-is expected to fail. The remaining fix is a durable record of each key's last claim, written before the grant. It was not attempted. Its
-difficulty is a validator that was down when a claim began: it must not contest that claim's entries, or ordinary crashes end `submit`.
+**Cost.** One more round trip to a quorum before a receipt is printed, and at each validator up to one `fdatasync` per block and running
+`submit`, on a thread of its own. Validators of earlier releases assign nothing. A new or wiped one knows no earlier assignment, so it counts among the
+f faulty ones for a process that has been suspended since before its start.

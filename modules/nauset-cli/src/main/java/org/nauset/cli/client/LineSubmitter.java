@@ -236,9 +236,16 @@ final class LineSubmitter {
         }
         Instant deadline = lifetime == null ? null : Instant.now().plus(lifetime);
         SubmittedLine line = new SubmittedLine(input.getLineNumber(), gateway.submit(payload, deadline));
+        var _ = line.submission().outcome().thenAccept(this::recordOutcome);
         nextSequence = line.submission().sequence() + 1;
         report.addLine(line);
         return line;
+    }
+
+    private void recordOutcome(Outcome outcome) {
+        if (outcome.status() == Outcome.Status.FINAL) {
+            claim.recordFinalEntry(outcome.receipt().leaf().ordinal());
+        }
     }
 
     private static String describeConflict(long sequence) {

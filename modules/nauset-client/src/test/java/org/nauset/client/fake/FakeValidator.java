@@ -100,6 +100,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** What every claim is told. */
     public volatile long contestedEndOrdinal;
 
+    public volatile boolean isClaimedByOther;
+
+    /** False for a validator of an earlier release. */
+    public volatile boolean assignsEntries = true;
+
     /** Sent after each Submit request. */
     public volatile List<SubmitResponse> extraResponses = List.of();
 
@@ -321,6 +326,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                                         ? encodeFinalSequences()
                                                         : ByteString.EMPTY)
                                         .setContestedEndOrdinal(contestedEndOrdinal)
+                                        .setHasAssignedEntries(assignsEntries && request.getOwnEndOrdinal() > 0)
+                                        .setIsClaimedByOther(isClaimedByOther)
                                         .build()));
     }
 

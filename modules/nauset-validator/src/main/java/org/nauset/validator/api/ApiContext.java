@@ -19,6 +19,7 @@ public record ApiContext(
         SigningContext signingContext,
         int validatorIndex,
         SubmissionQueue submissionQueue,
+        EntryOwners entryOwners,
         ClientDirectory clients,
         BlockArchive archive,
         Supplier<ServiceStatus> statusSupplier,

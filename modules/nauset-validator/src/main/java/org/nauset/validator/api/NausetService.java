@@ -3,6 +3,7 @@ package org.nauset.validator.api;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -12,6 +13,7 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EpochProofs;
@@ -113,28 +115,35 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     @Override
     public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> observer) {
         CallSession session = CallSession.getCurrent();
-        runQuery(session.connection().getCallExecutor(), observer, () -> {
-            RefusalException.throwIfPresent(findStalenessError());
-            ClientState gateway = context.clients().getClient(session.getClientId());
-            GatewayStatus.Builder status = GatewayStatus.newBuilder()
-                    .setLowestOpenSequence(gateway.lowestOpenSequence())
-                    .setNextOrdinal(gateway.nextOrdinal())
-                    .setIsRevoked(gateway.isRevoked());
-            if (request.getListFinalSequences()) {
-                status.setFinalSequences(ByteString.copyFrom(context.clients()
-                        .listFinalSequences(session.getClientId(), gateway.lowestOpenSequence())
-                        .toByteArray()));
-            }
-            if (request.getClaimId() != 0) {
-                claims.tryGrant(
-                                session.getClientId(),
-                                request.getClaimId(),
-                                gateway.nextOrdinal(),
-                                session.connection()::isOpen)
-                        .ifPresentOrElse(status::setContestedEndOrdinal, () -> status.setIsClaimedByOther(true));
-            }
-            return status.build();
-        });
+        boolean assignsEntries = request.getClaimId() != 0 && request.getOwnEndOrdinal() > 0;
+        runQuery(
+                assignsEntries
+                        ? executors.getClaimExecutor()
+                        : session.connection().getCallExecutor(),
+                observer,
+                () -> {
+                    RefusalException.throwIfPresent(findStalenessError());
+                    ClientState gateway = context.clients().getClient(session.getClientId());
+                    GatewayStatus.Builder status = GatewayStatus.newBuilder()
+                            .setLowestOpenSequence(gateway.lowestOpenSequence())
+                            .setNextOrdinal(gateway.nextOrdinal())
+                            .setIsRevoked(gateway.isRevoked());
+                    if (request.getListFinalSequences()) {
+                        status.setFinalSequences(ByteString.copyFrom(context.clients()
+                                .listFinalSequences(session.getClientId(), gateway.lowestOpenSequence())
+                                .toByteArray()));
+                    }
+                    if (request.getClaimId() != 0) {
+                        status.setIsClaimedByOther(!claims.tryGrant(
+                                session.getClientId(), request.getClaimId(), session.connection()::isOpen));
+                    }
+                    if (assignsEntries) {
+                        status.setHasAssignedEntries(true)
+                                .setContestedEndOrdinal(
+                                        assignEntries(session.getClientId(), request, gateway.nextOrdinal()));
+                    }
+                    return status.build();
+                });
     }
 
     @Override
@@ -222,6 +231,17 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                 ? error
                 : ServiceStatus.createUnavailableError("decidedHeight="
                         + status.core().decidedHeight() + " after a restart; expected at least " + startRound);
+    }
+
+    private long assignEntries(Digest gatewayId, GetGatewayStatusRequest request, long nextOrdinal)
+            throws RefusalException {
+        try {
+            return context.entryOwners()
+                    .assignEntries(gatewayId, request.getClaimId(), request.getOwnEndOrdinal(), nextOrdinal);
+        } catch (IOException exception) {
+            throw new RefusalException(ServiceStatus.createUnavailableError("this validator cannot store the claim: "
+                    + exception.getClass().getSimpleName()));
+        }
     }
 
     private <T> void runQuery(FairExecutor executor, StreamObserver<T> observer, Query<T> query) {

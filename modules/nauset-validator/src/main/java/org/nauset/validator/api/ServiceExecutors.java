@@ -42,7 +42,9 @@ final class ServiceExecutors implements AutoCloseable {
     private final ScheduledExecutorService archiveThread = createThread("nauset-query-0");
     private final ScheduledExecutorService readerThread = createThread("nauset-archive-0");
     private final ScheduledExecutorService liveReaderThread = createThread("nauset-archive-1");
+    private final ScheduledExecutorService claimThread = createThread("nauset-claim-0");
     private final FairExecutor archiveExecutor;
+    private final FairExecutor claimExecutor;
     private final FairExecutor readerExecutor;
     private final FairExecutor liveReaderExecutor;
 
@@ -52,6 +54,7 @@ final class ServiceExecutors implements AutoCloseable {
         serviceBudget = new CpuBudget(coreCount, Duration.ofMillis((long) (coreCount * BURST_MILLIS)), clocks);
         readerBudget = new CpuBudget(1, Duration.ofMillis(BURST_MILLIS), clocks);
         archiveExecutor = createExecutor(archiveThread, serviceBudget, CALL_OVERHEAD_NANOS);
+        claimExecutor = createExecutor(claimThread, serviceBudget, CALL_OVERHEAD_NANOS);
         readerExecutor = createExecutor(readerThread, readerBudget, CALL_OVERHEAD_NANOS);
         liveReaderExecutor = createExecutor(liveReaderThread, readerBudget, CALL_OVERHEAD_NANOS);
     }
@@ -74,6 +77,11 @@ final class ServiceExecutors implements AutoCloseable {
         return archiveExecutor;
     }
 
+    /** For {@link EntryOwners}, whose syncs must not delay lookups. */
+    FairExecutor getClaimExecutor() {
+        return claimExecutor;
+    }
+
     /** For entry streams that are behind, whose bulk reads must not delay receipts. */
     FairExecutor getReaderExecutor() {
         return readerExecutor;
@@ -92,6 +100,7 @@ final class ServiceExecutors implements AutoCloseable {
     @Override
     public void close() {
         archiveThread.close();
+        claimThread.close();
         readerThread.close();
         liveReaderThread.close();
     }

@@ -36,6 +36,7 @@ import org.nauset.validator.api.ApiContext;
 import org.nauset.validator.api.ApiLimits;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
+import org.nauset.validator.api.EntryOwners;
 import org.nauset.validator.api.EpochService;
 import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.FileSigningWitness;
@@ -136,6 +137,7 @@ final class ValidatorAssembly {
                 signingContext,
                 config.validatorIndex(),
                 submissions,
+                new EntryOwners(new LocalDisk(config.storage().dataDirectory())),
                 ClientDirectory.fromRegistry(runner.getClientRegistry()),
                 store.getArchive(),
                 publisher::getStatus,

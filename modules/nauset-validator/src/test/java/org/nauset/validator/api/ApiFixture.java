@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
+import org.assertj.core.util.Files;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
@@ -57,6 +59,7 @@ import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
+import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.submission.ManualClock;
 import org.nauset.validator.submission.SubmissionQueue;
 
@@ -103,8 +106,18 @@ final class ApiFixture implements AutoCloseable {
     final ManualClock clock = new ManualClock();
     final SubmissionQueue queue = new SubmissionQueue(GENESIS, 0, clock, () -> {}, _ -> {});
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    final ApiContext context =
-            new ApiContext(GENESIS, SIGNING_CONTEXT, 0, queue, ledger, ledger, this::getStatus, epochs, failures::add);
+    private final Path dataDirectory = Files.newTemporaryFolder().toPath();
+    final ApiContext context = new ApiContext(
+            GENESIS,
+            SIGNING_CONTEXT,
+            0,
+            queue,
+            new EntryOwners(new LocalDisk(dataDirectory)),
+            ledger,
+            ledger,
+            this::getStatus,
+            epochs,
+            failures::add);
     final ApiServer server;
     volatile CoreStatus.Phase phase = CoreStatus.Phase.ACTIVE;
     volatile long millisSinceCheckpoint;
@@ -261,6 +274,7 @@ final class ApiFixture implements AutoCloseable {
         channels.forEach(ManagedChannel::shutdownNow);
         server.close();
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        Files.delete(dataDirectory.toFile());
         assertThat(failures).isEmpty();
     }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -28,7 +29,7 @@ import org.nauset.protocol.grpc.NausetGrpc;
 /**
  * One process's exclusive use of a gateway key, for tools without saved state. Two processes that sign equal payloads
  * under one sequence number get the same receipt, so no receipt can tell them apart. Instead, each validator grants a key
- * to one claim at a time, and a claim needs a quorum. Thread-safe.
+ * to one claim at a time and assigns each entry to one claim for good, and a claim needs a quorum for both. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callback reads both results and failures.
 public final class GatewayClaim implements AutoCloseable {
@@ -42,20 +43,26 @@ public final class GatewayClaim implements AutoCloseable {
     private static final long INITIAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A validator has assigned the entries from firstOrdinal to endOrdinal, exclusive, and earlier ones perhaps to others. */
+    private record Assignment(long firstOrdinal, long endOrdinal) {}
+
     private final ClientContext context;
     private final Credentials credentials;
     /** Never 0, which means no claim. */
     private final long claimId = new SecureRandom().nextLong() | 1;
+
+    /** The ordinal after the last entry with a payload that this process has signed. */
+    private final AtomicLong ownEndOrdinal = new AtomicLong();
 
     // The monitor of this object guards these fields. The keys are validator indexes.
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
     private final Map<Integer, Long> grantNanos = new HashMap<>();
     private final Set<Integer> denyingValidators = new HashSet<>();
     private final Set<Integer> polledValidators = new HashSet<>();
-    private final Map<Integer, GatewayStatus> lastGrants = new HashMap<>();
+    private final Map<Integer, Assignment> assignments = new HashMap<>();
     private final Map<Integer, ScheduledFuture<?>> renewals = new HashMap<>();
 
-    /** The highest ordinal whose ownership has been in question, or -1. */
+    /** The last ordinal whose ownership has been in question, or -1. */
     private long awaitedOrdinal = -1;
 
     private ValidatorDirectory directory;
@@ -111,18 +118,31 @@ public final class GatewayClaim implements AutoCloseable {
         }
     }
 
+    /** Lets the next confirmation cover this entry too. Does not block. */
+    public void recordFinalEntry(long ordinal) {
+        ownEndOrdinal.accumulateAndGet(ordinal + 1, Math::max);
+    }
+
     /**
-     * Waits until a quorum has granted this claim with the entry at ordinal, and no other claim with it before. Two quorums
-     * share an honest validator, so no other process reports that entry as its own, unless validators restart in between.
+     * Waits until a quorum has assigned the entry at ordinal to this claim. Two quorums share an honest validator, so no other
+     * process reports that entry as its own.
      *
      * @throws ClientException if another process may have submitted the entry, or no quorum confirms it within timeout
      */
     public synchronized void confirmOwnership(long ordinal, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        awaitedOrdinal = Math.max(awaitedOrdinal, ordinal);
+        long noQuorumNanos = System.nanoTime();
+        recordFinalEntry(ordinal);
+        awaitedOrdinal = ordinal;
         while (!isOwned(ordinal)) {
             Committee committee = directory.getCommittee();
-            if (countLastGrants(grant -> grant.getContestedEndOrdinal() > ordinal) > committee.getFaultBound()) {
+            long contestedCount = countAssignments(assignment -> assignment.firstOrdinal() > ordinal);
+            if (countAssignments(assignment -> assignment.endOrdinal() > ordinal) < committee.getQuorumSize()) {
+                noQuorumNanos = System.nanoTime();
+            }
+            // Up to f contests may be lies, but the validators that could outvote them may be down for long.
+            if (contestedCount > committee.getFaultBound()
+                    || System.nanoTime() - noQuorumNanos >= GRANT_VALIDITY.toNanos()) {
                 throw createContentionError();
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
@@ -142,7 +162,7 @@ public final class GatewayClaim implements AutoCloseable {
 
     /** Whether {@link #confirmOwnership} would return at once. */
     public synchronized boolean isOwned(long ordinal) {
-        return countLastGrants(grant -> grant.getContestedEndOrdinal() <= ordinal && ordinal < grant.getNextOrdinal())
+        return countAssignments(assignment -> assignment.firstOrdinal() <= ordinal && ordinal < assignment.endOrdinal())
                 >= directory.getCommittee().getQuorumSize();
     }
 
@@ -208,18 +228,20 @@ public final class GatewayClaim implements AutoCloseable {
         connection.close();
     }
 
-    private long countLastGrants(Predicate<GatewayStatus> filter) {
-        return lastGrants.entrySet().stream()
-                .filter(grant -> directory.hasValidator(grant.getKey()) && filter.test(grant.getValue()))
+    private long countAssignments(Predicate<Assignment> filter) {
+        return assignments.entrySet().stream()
+                .filter(entry -> directory.hasValidator(entry.getKey()) && filter.test(entry.getValue()))
                 .count();
     }
 
+    private boolean lacksAssignment(int validatorIndex) {
+        Assignment assignment = assignments.get(validatorIndex);
+        return (assignment == null ? 0 : assignment.endOrdinal()) <= awaitedOrdinal && !isOwned(awaitedOrdinal);
+    }
+
+    /** A validator whose last call has failed is asked only at the interval of renewals. */
     private boolean needsConfirmation(int validatorIndex) {
-        GatewayStatus grant = lastGrants.get(validatorIndex);
-        return grant != null
-                && grantNanos.containsKey(validatorIndex)
-                && grant.getNextOrdinal() <= awaitedOrdinal
-                && !isOwned(awaitedOrdinal);
+        return connections.containsKey(validatorIndex) && lacksAssignment(validatorIndex);
     }
 
     private int countGrants(long nowNanos) {
@@ -238,15 +260,20 @@ public final class GatewayClaim implements AutoCloseable {
         ValidatorConnection connection = connections.computeIfAbsent(
                 validatorIndex, index -> context.openConnection(credentials, index, context.selectEventLoop()));
         long requestNanos = System.nanoTime();
-        CompletableFuture<GatewayStatus> reply = connection.callUnary(
-                NausetGrpc.getGetGatewayStatusMethod(),
-                GetGatewayStatusRequest.newBuilder().setClaimId(claimId).build(),
-                GRANT_VALIDITY);
-        reply.whenComplete((result, failure) -> handleReply(connection, requestNanos, reply));
+        GetGatewayStatusRequest request = GetGatewayStatusRequest.newBuilder()
+                .setClaimId(claimId)
+                .setOwnEndOrdinal(lacksAssignment(validatorIndex) ? ownEndOrdinal.get() : 0)
+                .build();
+        CompletableFuture<GatewayStatus> reply =
+                connection.callUnary(NausetGrpc.getGetGatewayStatusMethod(), request, GRANT_VALIDITY);
+        reply.whenComplete((result, failure) -> handleReply(connection, request, requestNanos, reply));
     }
 
     private synchronized void handleReply(
-            ValidatorConnection connection, long requestNanos, CompletableFuture<GatewayStatus> reply) {
+            ValidatorConnection connection,
+            GetGatewayStatusRequest request,
+            long requestNanos,
+            CompletableFuture<GatewayStatus> reply) {
         if (isClosed) {
             return;
         }
@@ -259,7 +286,14 @@ public final class GatewayClaim implements AutoCloseable {
                 denyingValidators.add(validatorIndex);
             } else if (connections.containsKey(validatorIndex)) {
                 grantNanos.put(validatorIndex, requestNanos);
-                lastGrants.put(validatorIndex, status);
+            }
+            // A validator of an earlier release assigns nothing, so its grant has to count instead.
+            if (request.getOwnEndOrdinal() > 0 && (status.getHasAssignedEntries() || !status.getIsClaimedByOther())) {
+                assignments.put(
+                        validatorIndex,
+                        new Assignment(
+                                status.getContestedEndOrdinal(),
+                                Math.min(request.getOwnEndOrdinal(), status.getNextOrdinal())));
             }
             errors.removeError(validatorIndex);
         } catch (ClientException error) {

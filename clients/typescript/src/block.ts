@@ -14,6 +14,7 @@ import type { Genesis } from "./genesis.js";
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const HEADER_BYTES = 168;
 const SIGNATURE_BYTES = 48;
+const MAX_BATCH_RECEIPTS = 1024;
 /** Kind, member index, client ID, ordinal and sequence: the part that an entry and its leaf share. */
 const ENTRY_FIELDS_BYTES = 51;
 
@@ -84,6 +85,9 @@ export function verifyCheckpoint(genesis: Genesis, checkpoint: Buffer): BlockHea
 }
 
 export function verifyReceipts(genesis: Genesis, batch: ReceiptBatch): Receipt[] {
+  if (batch.proofs.length === 0 || batch.proofs.length > MAX_BATCH_RECEIPTS) {
+    throw new VerificationError(`proofCount=${batch.proofs.length}; expected 1 to ${MAX_BATCH_RECEIPTS}`);
+  }
   const header = verifyCheckpoint(genesis, batch.checkpoint);
   return batch.proofs.map((proof) => ({ ...verifyProof(header, proof), header, checkpoint: batch.checkpoint, proof }));
 }
@@ -95,18 +99,23 @@ export async function* verifyEntries(
   fromPosition: bigint,
 ): AsyncGenerator<Entry> {
   let nextPosition = fromPosition;
+  let previousHeight = -1n;
   let block: PartialBlock | undefined;
   for await (const chunk of chunks) {
     block ??= new PartialBlock(verifyCheckpoint(genesis, chunk.checkpoint));
-    const { firstPosition, entryCount } = block.header;
+    const { height, firstPosition, entryCount } = block.header;
+    if (height <= previousHeight) {
+      throw new VerificationError(`the block at height=${height} does not follow height=${previousHeight}`);
+    }
     const endPosition = firstPosition + BigInt(entryCount);
-    if (nextPosition < firstPosition || (entryCount > 0 && nextPosition >= endPosition)) {
+    if (nextPosition < firstPosition || (nextPosition > firstPosition && nextPosition >= endPosition)) {
       throw new VerificationError(`the block at firstPosition=${firstPosition} lacks position=${nextPosition}`);
     }
     const entries = block.addEntries(chunk.entries);
     if (entries !== undefined) {
       yield* entries.filter((entry) => entry.position >= nextPosition);
-      nextPosition = entryCount > 0 ? endPosition : nextPosition;
+      nextPosition = endPosition;
+      previousHeight = height;
       block = undefined;
     }
   }

@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
 import type { EntryChunk, LeafProof } from "../src/block.js";
+import { computeHash, createSignedMessage } from "../src/encoding.js";
 import { createGenesisCommittee, verifyEpochProof } from "../src/epoch.js";
 import {
   Credentials,
@@ -73,6 +75,13 @@ test("verifies receipts and rejects altered ones", () => {
   }
 });
 
+test("rejects a batch with no proof or too many before its signature check", () => {
+  for (const proofCount of [0, 1025]) {
+    const batch = { checkpoint: flipBit(checkpoint, 200), proofs: Array(proofCount).fill(proofs[0]) };
+    assert.throws(() => verifyReceipts(genesis, batch), new RegExp(`proofCount=${proofCount};`));
+  }
+});
+
 test("verifies entries and rejects altered, surplus and repeated ones", async () => {
   const chunk = { checkpoint, entries };
   assert.deepEqual(await readPayloads([chunk], 0n), vectors.envelope.payloads);
@@ -84,6 +93,18 @@ test("verifies entries and rejects altered, surplus and repeated ones", async ()
   ]) {
     await assert.rejects(readPayloads(chunks, 0n), VerificationError);
   }
+});
+
+test("rejects a repeated empty block", async () => {
+  const scheme = bls12_381.shortSignatures;
+  const secretKey = Buffer.alloc(32, 1);
+  const ownGenesis = new Genesis({ ...vectors.genesis, checkpoint_public_key: scheme.getPublicKey(secretKey).toHex() });
+  const header = Buffer.alloc(168);
+  const message = createSignedMessage(ownGenesis.clusterId, "checkpoint", computeHash("block", header));
+  const signature = scheme.sign(scheme.hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"), secretKey);
+  const chunk = { checkpoint: Buffer.concat([header, signature.toBytes()]), entries: Buffer.alloc(0) };
+  assert.equal((await verifyEntries(ownGenesis, [chunk], 0n).next()).done, true);
+  await assert.rejects(verifyEntries(ownGenesis, [chunk, chunk], 0n).next(), /height=0 does not follow height=0/);
 });
 
 // From a test cluster whose epoch 2 replaced the keys of validators 2 and 3.

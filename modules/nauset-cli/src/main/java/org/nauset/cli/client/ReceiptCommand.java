@@ -14,6 +14,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -53,6 +54,9 @@ public final class ReceiptCommand {
         Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile);
         long verifiedCount = LineFiles.verifyLines(receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> {
             EntryLeaf leaf = ReceiptJson.verifyLine(json, verifier).leaf();
+            if (payloadDigest != null && leaf.kind() == EntryKind.CANCELLATION) {
+                throw new MalformedException("it has kind=cancellation; expected an entry that orders " + payloadFile);
+            }
             if (payloadDigest != null && !leaf.payloadDigest().equals(payloadDigest)) {
                 throw new MalformedException("it has kind=%s and payload_digest=%s; expected that of %s"
                         .formatted(

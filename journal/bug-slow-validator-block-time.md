@@ -17,7 +17,7 @@ misdate what it is sent; the promise excludes that.
 **Why no longer wait.** Take four validators, of which 3 has a clock that is behind, and 2's units take D to arrive. Either 3 lies and 2 is honest,
 so the bound on block time demands a wait of about D - 1 s. Or 2 lies and 3 is honest, so finality is due within 3 s. The others cannot tell which.
 Dating blocks by fewer than a majority of the clocks would give up the upper bound for odd n. So the two promises hold together only if "connected"
-bounds the delay, and 3 s is both the promised latency and the transport's timeout. `BlockTimeTest` has a delay of 4 s as an expected failure.
+bounds the delay, and 3 s is both the promised latency and the transport's timeout. `BlockTimeTest` has a longer delay as an expected failure.
 
 **The same mistake.** A unit that one envelope fills has no clock frame, so after an outage time advanced by 1 s per round. The next unit now
 takes no envelope, and the clamp uses the clocks of both.
@@ -36,3 +36,4 @@ median finality rose from about 0.3 s to 1.8 s, and its p99 was 5.0 s, at a load
 **Not every run passes.** With the final code, two of three runs passed, with a median finality of 3.3 to 4.1 s. The third had receipts up to 6.7 s early. One run
 with a delay of 2.7 s, before the last change, had up to 8.9 s. Two clusters and their proxies then shared four cores of a busy machine, so the slow validator's real delay
 may have exceeded 3 s. That was not measured. Three later runs on twelve cores of their own passed, with worst lags of 708, 945 and 927 ms.
+A [freeze of the slow validator](bug-stopped-validator-block-time.md) gives that symptom.

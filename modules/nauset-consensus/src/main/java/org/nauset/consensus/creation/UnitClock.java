@@ -1,6 +1,5 @@
 package org.nauset.consensus.creation;
 
-import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
-import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -43,6 +41,7 @@ public final class UnitClock {
     private final CoreContext context;
     private final UnitGraph graph;
     private final OrderingHistory history;
+    private final PeerClocks peerClocks;
     private final long genesisMillis;
     /** By creator, the highest timestamp among the newest own unit and its ancestors. A block that orders it has them all. */
     private final long[] ancestorMillis;
@@ -60,6 +59,7 @@ public final class UnitClock {
         this.context = context;
         this.graph = graph;
         this.history = history;
+        peerClocks = new PeerClocks(context, graph);
         genesisMillis = context.cluster().getEpoch().startTimestampMillis();
         ancestorMillis = new long[context.getValidatorCount()];
     }
@@ -68,10 +68,11 @@ public final class UnitClock {
     UnitTime assignTime(long round, List<UnitReference> parents) {
         long nowMillis = context.getNowMillis();
         long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
-        long timestampMillis = clampTimestamp(clockMillis);
+        long[] clocksMillis = peerClocks.estimateClocksMillis(clockMillis);
+        long timestampMillis = clampTimestamp(clockMillis, clocksMillis);
         addAncestors(parents, timestampMillis);
-        long latestClockMillis = estimateLatestClock(clockMillis);
-        long ancestorAgeMillis = Math.max(0, latestClockMillis - OrderingHistory.selectMajorityMillis(ancestorMillis));
+        long latestClockMillis = estimateLatestClock(clockMillis, clocksMillis);
+        long ancestorAgeMillis = Math.max(0, latestClockMillis - history.selectBlockMillis(ancestorMillis));
         long ancestorsCreatedMillis = Math.max(
                 nowMillis - ancestorAgeMillis, updateReleaseBound(round, parents, clockMillis, latestClockMillis));
         unorderedMillis.put(round, nowMillis);
@@ -84,35 +85,19 @@ public final class UnitClock {
     }
 
     /** Returns the timestamp of a unit that is created when the own clock shows clockMillis. */
-    private long clampTimestamp(long clockMillis) {
-        long[] clocksMillis = new long[ancestorMillis.length];
-        Arrays.setAll(
-                clocksMillis,
-                creator -> creator == context.getOwnIndex() ? clockMillis : getNewestClockMillis(creator));
+    private static long clampTimestamp(long clockMillis, long[] clocksMillis) {
+        long majorityMillis = OrderingHistory.selectMillisByRank(clocksMillis, clocksMillis.length / 2 + 1);
         // A liar's clock may be any long, so the lead is added after the minimum.
-        return Math.max(
-                0,
-                Math.min(clockMillis - MAX_LEAD_MILLIS, OrderingHistory.selectMajorityMillis(clocksMillis))
-                        + MAX_LEAD_MILLIS);
+        return Math.max(0, Math.min(clockMillis - MAX_LEAD_MILLIS, majorityMillis) + MAX_LEAD_MILLIS);
     }
 
     /**
      * Returns the own clock, unless f + 1 validators' clocks are ahead of it. Gateways move to the validator that finalizes
      * fastest, so one whose clock is behind must hold envelopes too. It returns their time then, plus their units' transit.
      */
-    private long estimateLatestClock(long clockMillis) {
-        long[] clocksMillis = new long[ancestorMillis.length];
-        Arrays.setAll(clocksMillis, creator -> {
-            AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(creator), creator);
-            return newest == null || creator == context.getOwnIndex()
-                    ? clockMillis
-                    : LongMath.saturatedAdd(
-                            newest.getClockMillis(),
-                            context.getNowMillis() - newest.getArrival().receivedMillis());
-        });
-        Arrays.sort(clocksMillis);
-        long peerMillis = clocksMillis[
-                clocksMillis.length - 1 - context.cluster().getCommittee().getFaultBound()];
+    private long estimateLatestClock(long clockMillis, long[] clocksMillis) {
+        long peerMillis = OrderingHistory.selectMillisByRank(
+                clocksMillis, context.cluster().getCommittee().getFaultBound() + 1);
         return peerMillis > clockMillis + MAX_SKEW_MILLIS ? peerMillis + MAX_TRANSIT_MILLIS : clockMillis;
     }
 
@@ -162,7 +147,7 @@ public final class UnitClock {
                 .forEach(creators::set);
         for (UnitReference reference : parents) {
             AdmittedUnit parent = reference.round() == round - 1 ? graph.findUnit(reference) : null;
-            if (parent != null && hasSpaceForClock(parent) && parent.getClockMillis() < minClockMillis) {
+            if (parent != null && peerClocks.hasSpaceForClock(parent) && parent.getClockMillis() < minClockMillis) {
                 creators.clear(reference.creator());
             }
         }
@@ -186,27 +171,5 @@ public final class UnitClock {
         }
         orderedMillis.headMap(newest.getKey()).clear();
         return newest.getValue();
-    }
-
-    private long getNewestClockMillis(int creator) {
-        AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(creator), creator);
-        if (newest == null) {
-            return genesisMillis;
-        }
-        // Of two consecutive units, one has its creator's clock.
-        AdmittedUnit previous = hasSpaceForClock(newest)
-                ? null
-                : graph.findFirstUnit(newest.getReference().round() - 1, creator);
-        return previous == null
-                ? newest.getClockMillis()
-                : Math.max(newest.getClockMillis(), previous.getClockMillis());
-    }
-
-    /** Only a unit's first envelope may displace its clock frame. */
-    private boolean hasSpaceForClock(AdmittedUnit unit) {
-        return unit.getEnvelopeCount() != 1
-                || unit.getClockMillis() != unit.getHeader().timestampMillis()
-                || UnitPayload.hasSpaceForClock(
-                        1, unit.getPayloadBytes(), context.cluster().getParameters());
     }
 }

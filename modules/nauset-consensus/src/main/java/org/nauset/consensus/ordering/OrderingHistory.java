@@ -11,12 +11,16 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /** The replicated state that follows from the batches alone: ordered units, timestamps and the creator ranking. */
 public final class OrderingHistory {
     private final int gcDepth;
     private final long startHeight;
+    /** Block time is the timestamp of this rank, where 1 is the highest. */
+    private final int timestampRank;
+
     private final SlotTable<BatchUnit> orderedUnits;
     private final long[] timestampsMillis;
     private final long[] newestRounds;
@@ -24,7 +28,7 @@ public final class OrderingHistory {
     private long height;
 
     public OrderingHistory(int validatorCount, int gcDepth, int priorityTierSize, long startTimestampMillis) {
-        this(validatorCount, gcDepth, priorityTierSize, startTimestampMillis, 0);
+        this(validatorCount, gcDepth, priorityTierSize, startTimestampMillis, 0, validatorCount / 2 + 1);
     }
 
     /** The empty history at the start of epoch. */
@@ -34,11 +38,20 @@ public final class OrderingHistory {
                 epoch.committee().parameters().gcDepth(),
                 epoch.committee().parameters().priorityTierSize(),
                 epoch.startTimestampMillis(),
-                epoch.startHeight());
+                epoch.startHeight(),
+                epoch.committee().protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION
+                        ? epoch.committee().getFaultBound() + 1
+                        : epoch.committee().getValidatorCount() / 2 + 1);
     }
 
     private OrderingHistory(
-            int validatorCount, int gcDepth, int priorityTierSize, long startTimestampMillis, long startHeight) {
+            int validatorCount,
+            int gcDepth,
+            int priorityTierSize,
+            long startTimestampMillis,
+            long startHeight,
+            int timestampRank) {
+        this.timestampRank = timestampRank;
         this.gcDepth = gcDepth;
         this.startHeight = startHeight;
         height = startHeight;
@@ -90,16 +103,21 @@ public final class OrderingHistory {
         return newestRounds[creator];
     }
 
-    /** Of each validator's highest ordered timestamp, the (n / 2 + 1)-th highest: f liars cannot move it past honest clocks. */
+    /** The time of the last batch's block. */
     public long computeTimestampMillis() {
-        return selectMajorityMillis(timestampsMillis);
+        return selectBlockMillis(timestampsMillis);
     }
 
-    /** The latest time that a majority of the validators' values has reached. */
-    public static long selectMajorityMillis(long[] millisByValidator) {
+    /** The time of a block, given each validator's highest ordered timestamp. f liars cannot move it past the honest ones. */
+    public long selectBlockMillis(long[] millisByValidator) {
+        return selectMillisByRank(millisByValidator, timestampRank);
+    }
+
+    /** The latest time that rank of the validators' values have reached. */
+    public static long selectMillisByRank(long[] millisByValidator, int rank) {
         long[] sorted = millisByValidator.clone();
         Arrays.sort(sorted);
-        return sorted[sorted.length - 1 - sorted.length / 2];
+        return sorted[sorted.length - rank];
     }
 
     /** @param priorities a random value for each creator, which breaks ties */

@@ -25,6 +25,9 @@ public record Committee(
     /** The first version in which a cancellation can carry a tag. */
     public static final int TAG_PROTOCOL_VERSION = 3;
 
+    /** The first version in which f + 1 validators' timestamps date a block, instead of a majority's. */
+    public static final int BLOCK_TIME_PROTOCOL_VERSION = 3;
+
     /** The highest version that this software can run. */
     public static final int NEWEST_PROTOCOL_VERSION = TAG_PROTOCOL_VERSION;
 

@@ -40,6 +40,8 @@ public final class BlockTimeChecker {
     private final Genesis genesis;
     private final Committee committee;
     private final int majority;
+    /** This many accurate timestamps among a unit's strong parents date its block. */
+    private final int datingCount;
     /** By creator and round. Empty for a liar. */
     private final List<NavigableMap<Long, SentUnit>> sentUnits;
 
@@ -58,6 +60,9 @@ public final class BlockTimeChecker {
         hasLostCorrectMajority = epoch.startTimestampMillis() > getTrueMillis();
         int validatorCount = committee.getValidatorCount();
         majority = validatorCount / 2 + 1;
+        datingCount = committee.protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION
+                ? committee.getFaultBound() + 1
+                : majority;
         newestRounds = new long[validatorCount];
         aheadRounds = new long[validatorCount];
         sentUnits = Stream.<NavigableMap<Long, SentUnit>>generate(TreeMap::new)
@@ -83,7 +88,7 @@ public final class BlockTimeChecker {
             aheadRounds[creator] = header.round();
         }
         hasLostCorrectMajority |= header.timestampMillis() > getTrueMillis() + TOLERANCE_MILLIS
-                && !hasMajority(header, (parent, _) -> aheadRounds[parent] < header.round() - 1);
+                && countParents(header, (parent, _) -> aheadRounds[parent] < header.round() - 1) < majority;
         List<Envelope> envelopes =
                 UnitPayload.parseEnvelopes(unit.payload(), committee.parameters(), committee.protocolVersion());
         Map.Entry<Long, SentUnit> previous = sentUnits.get(creator).lastEntry();
@@ -138,20 +143,19 @@ public final class BlockTimeChecker {
                 (minMillis - genesis.timestampMillis() - MAX_UNIT_DELAY_MILLIS) * EventScheduler.MICROS_PER_MILLI;
         boolean awaitsMajority = getTrueMillis() < minMillis + MAX_UNIT_DELAY_MILLIS
                 && correctPeerCounter.applyAsInt(sinceMicros) + 1 >= majority;
-        if (!hasWaited || awaitsMajority || hasMajority(header, (_, parent) -> parent.isAccurate())) {
+        if (!hasWaited || awaitsMajority || countParents(header, (_, parent) -> parent.isAccurate()) >= datingCount) {
             earliestBlockMillis.put(unit.getReference(), minMillis);
         }
     }
 
     /** Counts the strong parents from honest creators. */
-    private boolean hasMajority(UnitHeader header, BiPredicate<Integer, SentUnit> parentFilter) {
+    private long countParents(UnitHeader header, BiPredicate<Integer, SentUnit> parentFilter) {
         return header.strongParentCreators().stream()
-                        .filter(creator -> {
-                            SentUnit parent = sentUnits.get(creator).get(header.round() - 1);
-                            return parent != null && parentFilter.test(creator, parent);
-                        })
-                        .count()
-                >= majority;
+                .filter(creator -> {
+                    SentUnit parent = sentUnits.get(creator).get(header.round() - 1);
+                    return parent != null && parentFilter.test(creator, parent);
+                })
+                .count();
     }
 
     private long getTrueMillis() {

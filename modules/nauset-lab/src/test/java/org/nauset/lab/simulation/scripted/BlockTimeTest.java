@@ -15,6 +15,7 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** Wrong clocks and stalls. */
@@ -140,11 +141,106 @@ class BlockTimeTest {
         assertAllReceiptsAreTimely();
     }
 
+    /** The f highest indexes have wrong clocks, and the f below them are disconnected, as after a transport timeout. */
+    @ParameterizedTest
+    @CsvSource({"4, 1000", "4, 20000", "7, 1000", "7, 20000"})
+    void disconnectedValidatorsAndWrongClocksMisdateNoInstruction(int validatorCount, long outageMillis) {
+        startNewestVersion(validatorCount);
+        int faultBound = (validatorCount - 1) / 3;
+        for (int index = validatorCount - faultBound; index < validatorCount; index++) {
+            cluster.getValidator(index).setWallOffsetMillis(-YEAR_MILLIS);
+            cluster.stopValidator(index - faultBound);
+        }
+        cluster.runFor(outageMillis);
+
+        for (int index = 0; index < 20; index++) {
+            cluster.runFor(300);
+            submitToValidator(index % 2 == 0 ? 0 : validatorCount - 1);
+        }
+        cluster.runFor(2000);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    /** A host that is short of CPU: its units are late, and then absent for longer than any envelope waits. */
+    @Test
+    void slowValidatorThatFreezesAndWrongClockMisdateNoInstruction() {
+        startNewestVersion(4);
+        submitBesideASlowValidator(2000, 0);
+
+        cluster.getValidator(2).changePauseCount(1);
+        for (int index = 0; index < 40; index++) {
+            cluster.runFor(250);
+            submitToValidator(index % 2 == 0 ? 0 : 3);
+        }
+        cluster.getValidator(2).changePauseCount(-1);
+        cluster.runFor(4000);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    void passedDeadlineExpiresBesideAStoppedValidatorAndAWrongClock() {
+        startNewestVersion(4);
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.stopValidator(2);
+        cluster.runFor(10_000);
+
+        submitWithDeadline(0, getTrueMillis() - 2000);
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(20)))
+                .singleElement()
+                .matches(Entry::isExpiry);
+    }
+
+    /** Three of seven clocks are more than f, and no majority. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void minorityOfClocksThatAreAheadLeavesBlockTimeCorrect(boolean stopsCorrectClocks) {
+        startNewestVersion(7);
+        if (stopsCorrectClocks) {
+            List.of(1, 2).forEach(cluster::stopValidator);
+        }
+        List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(20_000);
+
+        long submittedMillis = submitInstruction();
+        cluster.runFor(3000);
+
+        assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+    }
+
+    @Test
+    void validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction() {
+        startNewestVersion(4);
+        submitBesideASlowValidator(3800, 0);
+
+        assertAllReceiptsAreTimely();
+    }
+
     /** A longer wait would let one liar and one wrong clock break the latency promise (journal/bug-slow-validator-block-time.md). */
     @Test
-    @ExpectedToFail("an envelope waits at most 3 s for a validator's timestamps")
-    void validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction() {
-        submitBesideASlowValidator(4000, 0);
+    @ExpectedToFail(
+            "a timestamp leads the majority's clocks by at most 1 s, and an envelope waits at most 3 s for them")
+    void validatorWithADelayOfOverFourSecondsMisdatesNoInstruction() {
+        startNewestVersion(4);
+        submitBesideASlowValidator(4800, 0);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    @ExpectedToFail("the running validators have not seen the stopped one's clock, so no majority confirms their time")
+    void restartBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction() {
+        startNewestVersion(4);
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.stopValidator(2);
+        cluster.runFor(10_000);
+        cluster.restartAllValidators();
+        cluster.runFor(10_000);
+
+        submitInstruction();
+        cluster.runFor(3000);
 
         assertAllReceiptsAreTimely();
     }
@@ -208,22 +304,33 @@ class BlockTimeTest {
         changes.waitForVoters(0, 1, 2, 3);
     }
 
+    private void startNewestVersion(int validatorCount) {
+        cluster = new ScriptedCluster(script -> script.validatorCount = validatorCount);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        changes.activateVersion(Committee.NEWEST_PROTOCOL_VERSION);
+        changes.waitForVoters(cluster.listRunningIndexes().toArray(Integer[]::new));
+    }
+
     private void submitWithDeadlinesAndWait() {
         for (int index = 0; index < 4; index++) {
-            Envelope envelope = Envelope.createUnsigned(
-                            EntryKind.INSTRUCTION,
-                            /* isOrdered= */ false,
-                            cluster.getGateway().computeId(),
-                            index,
-                            List.of(ScriptedCluster.encodeText("pay")),
-                            List.of(getTrueMillis() + 4000))
-                    .copyWithSignature(
-                            cluster.getSigningContext(),
-                            cluster.keys.gatewayKeys().getFirst());
-            cluster.submitEnvelope(index, cluster.recordSigned(cluster.getGateway(), envelope));
+            submitWithDeadline(index, getTrueMillis() + 4000);
         }
         cluster.runFor(8000);
         cluster.resumeRounds();
+    }
+
+    /** The validator's index is also the sequence number. */
+    private void submitWithDeadline(int index, long deadlineMillis) {
+        Envelope envelope = Envelope.createUnsigned(
+                        EntryKind.INSTRUCTION,
+                        /* isOrdered= */ false,
+                        cluster.getGateway().computeId(),
+                        index,
+                        List.of(ScriptedCluster.encodeText("pay")),
+                        List.of(deadlineMillis))
+                .copyWithSignature(
+                        cluster.getSigningContext(), cluster.keys.gatewayKeys().getFirst());
+        cluster.submitEnvelope(index, cluster.recordSigned(cluster.getGateway(), envelope));
     }
 
     private void submitBesideASlowValidator(long delayMillis, long stallMillis) {

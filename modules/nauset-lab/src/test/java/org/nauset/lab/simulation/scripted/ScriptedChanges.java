@@ -41,8 +41,12 @@ final class ScriptedChanges {
     }
 
     Epoch activateVersion2() {
+        return activateVersion(2);
+    }
+
+    Epoch activateVersion(int protocolVersion) {
         return completeChange(consortium.approveProposal(Proposal.createActivation(
-                chain.getCommittee(), chain.getChange().counter(), 2)));
+                chain.getCommittee(), chain.getChange().counter(), protocolVersion)));
     }
 
     /** Repeats the record, as members do until the change has started. */

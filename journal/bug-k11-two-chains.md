@@ -8,7 +8,11 @@ last one can show the conflict, and they may have removed it.
 **What was done.** The ordinary way to get there is closed. A data directory that is restored without its mark is now [recognized](bug-unmarked-rollback-fork.md),
 so more than f of them stop the cluster and certify nothing. A second chain now needs more than f machines that are rolled back with their key directories, all unmarked.
 
-**What stays open.** In that case the validator still serves both chains until the linking block arrives, and for ever if no peer has it. With today's format it cannot
+A snapshot also holds each creator's highest ordered timestamp, which never decreases within an epoch. The restored validators have not seen the intact one's later
+units, so their snapshot has an older timestamp for it, and it now stops before installing that snapshot. This needs no block and no new format.
+
+**What stays open.** That check passes if the other chain has entered another epoch, or if for every creator it has a unit as new as the own chain's. The intact validator
+then had none ordered since the backups, or a copy of it has signed the other chain. In that case the validator still serves both chains until the linking block arrives, and for ever if no peer has it. With today's format it cannot
 know: a snapshot commits to no earlier header, so the same bytes are valid in a run in which the peers' chain continues its own. It must install them there, or it could
 never rejoin after retention.
 
@@ -17,4 +21,5 @@ never rejoin after retention.
 | An accumulator of all headers in each snapshot | The proof for an old height needs hashes that a peer must keep for every block, for ever, also those that it has skipped |
 | Stop serving the old blocks until they are linked | Every validator that rejoins after retention would withhold confirmed history, perhaps its last copy |
 
-**Test.** `ConflictingChainTest.stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains` is an expected failure.
+**Tests.** `ConflictingChainTest.stopsBeforeInstallingASnapshotThatLacksItsUnits` has the timestamps.
+`stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains` is an expected failure.

@@ -138,9 +138,16 @@ public final class OrderingHistory {
         BatchUnit.writeBatch(units, writer);
     }
 
+    /** Throws MalformedException if the snapshot lacks a creator's highest ordered timestamp, and so is of another chain. */
     public void readSnapshot(ByteReader reader) {
         height = MalformedException.checkRange("height", reader.readLong(), 1, ByteReader.MAX_COUNTER);
-        Arrays.setAll(timestampsMillis, _ -> reader.readLong());
+        Arrays.setAll(
+                timestampsMillis,
+                creator -> MalformedException.checkRange(
+                        "timestampMillis of creator=" + creator,
+                        reader.readLong(),
+                        timestampsMillis[creator],
+                        Long.MAX_VALUE));
         ranking.readSnapshot(reader);
         orderedUnits.removeBelow(Long.MAX_VALUE);
         for (BatchUnit unit : BatchUnit.readBatch(reader)) {

@@ -88,7 +88,20 @@ class ConflictingChainTest {
         cluster.waitUntil("the stop after a restart", () -> cluster.getEventCount("liar_exceptions") == 2);
     }
 
-    /** Nothing links the own blocks to the snapshot (journal/bug-k11-two-chains.md). */
+    /** The other chain has as many entries of each client, and no block of it is served. */
+    @Test
+    void stopsBeforeInstallingASnapshotThatLacksItsUnits() {
+        otherCluster.stopValidator(0);
+        certifyPayment(cluster, "pay A");
+        submitPayment(otherCluster, "pay B");
+
+        serveOtherChain(() -> false, /* servesSnapshot= */ true);
+
+        assertValidatorStops("timestampMillis of creator=0");
+        assertThat(getSnapshotHeight()).isLessThan(OTHER_HEIGHT);
+    }
+
+    /** A copy of validator 0 has signed the other chain's units too (journal/bug-k11-two-chains.md). */
     @Test
     @ExpectedToFail("a snapshot commits to no earlier header")
     void stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains() {

@@ -19,9 +19,13 @@ skip those rounds. That queue grew without a bound, and the checks of downloaded
 | All | 301 blocks | Over 30 s |
 | On demand | About 50 blocks | 17 s |
 
-**What stays open.** Such a validator must still work off a lag of up to about one snapshot interval with the CPU that it has, and then sets the pace. It counts among the f.
+**A second cause.** It held the units of those 50 blocks, so it decided each one, at three tasks per block, while the cluster waited. Now a lagging validator downloads
+them once the cluster has certified nothing for 600 ms, verifies them on the critical workers, and decides no height whose block it has. The pause fell to under 7 s.
+
+**What stays open.** Such a validator must still finish its queued tasks, about 2 s of them before each of two downloads, and then sets the pace. It counts among the f.
+No rule can bound the pause for every speed: with little enough CPU a validator is a stopped one, and fewer than q remain.
 
 **Tests.** `SlowValidatorTest.lagStaysBelowTwoSnapshotIntervalsAndOrderingResumes` has the second row, and the first row violates both of its limits.
-`orderingPausesForUnderThreeSeconds` is an expected failure.
+`downloadsItsLagOnceTheClusterWaits` has the second cause. `orderingPausesForUnderThreeSeconds` is an expected failure.
 
-**Cost.** After a download, the first decision waits for one beacon.
+**Cost.** After a download, the first decision waits for one beacon. In a pause of the cluster, a lagging validator downloads blocks whose units it holds.

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * any                             far behind, not held                            DOWNLOADING
  * any                             this validator does not vote                    OBSERVING
  * any                             a peer is ahead, no block for 600 ms            STALLED
+ * any                             lagging, the cluster has no block for 600 ms    STALLED
  * any                             far behind                                      REPLAYING
  * REPLAYING                       lagging                                         REPLAYING
  * AWAITING_SNAPSHOT, DOWNLOADING  below the target and the cluster's height       DOWNLOADING
@@ -46,7 +47,7 @@ public final class Synchronizer {
     private enum State {
         /** Decides blocks from units, and attests. */
         FOLLOWING,
-        /** The same, and also downloads the next blocks, because a unit or a share may never arrive. */
+        /** The same, and also downloads blocks, because a unit or a share may never arrive, or the cluster waits for it. */
         STALLED,
         /** Has no units, and downloads each block as soon as a peer announces it. */
         OBSERVING,
@@ -112,6 +113,7 @@ public final class Synchronizer {
     private final BitSet triedSnapshotSources = new BitSet();
 
     private final HeightProgress clusterProgress = new HeightProgress(LAG_BLOCKS, CLUSTER_PROGRESS_MILLIS);
+    private final HeightProgress blockProgress = new HeightProgress(1, STALL_MILLIS);
     private final HeightProgress arrivalProgress = new HeightProgress(1, BLOCK_TIMEOUT_MILLIS);
 
     private State state = State.FOLLOWING;
@@ -157,7 +159,8 @@ public final class Synchronizer {
 
     public void handleBlockReply(int peer, BlockReply reply) {
         // The critical workers are idle while nothing is decided, and the background ones starve on a busy host.
-        blockDownloads.handleReply(peer, reply, isDownloading() ? Priority.CRITICAL : Priority.BACKGROUND);
+        blockDownloads.handleReply(
+                peer, reply, isDownloading() || isAwaitedByCluster() ? Priority.CRITICAL : Priority.BACKGROUND);
     }
 
     public void handleSnapshotReply(int peer, SnapshotReply reply) {
@@ -198,12 +201,12 @@ public final class Synchronizer {
     }
 
     public boolean shouldFetchUnits() {
-        return shouldDecide() && !hasUnitsInFlight();
+        return needsUnits() && !hasUnitsInFlight();
     }
 
-    /** False while downloads will overtake anything decided here. */
+    /** False if the next height's block has been downloaded: applying it takes no beacon, signature check or shares. */
     public boolean shouldDecide() {
-        return !isDownloading() || (context.isVoting() && isBlockingCluster());
+        return needsUnits() && !waitingBlocks.containsKey(chain.getDecidedHeight() + 1);
     }
 
     /** False while this validator needs its CPU to catch up. */
@@ -219,6 +222,7 @@ public final class Synchronizer {
     private void updateState(long nowMillis) {
         long delayBlocks = peerHeights.getClusterHeight() - peerHeights.getQuorumHeight();
         clusterProgress.recordHeight(peerHeights.getClusterHeight(), nowMillis);
+        blockProgress.recordHeight(peerHeights.getClusterHeight(), nowMillis);
         arrivalProgress.recordHeight(peerHeights.getQuorumHeight(), nowMillis);
         arrivedHeight = delayBlocks > 2 * LAG_BLOCKS
                         && delayBlocks <= MAX_IN_FLIGHT_ROUNDS
@@ -254,6 +258,9 @@ public final class Synchronizer {
         } else if (state == State.STALLED || state == State.OBSERVING) {
             // A single claim may be a lie, so it extends the target only a little.
             targetHeight = Math.min(peerHeights.getHighestHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS);
+            if (isAwaitedByCluster()) {
+                targetHeight = Math.max(targetHeight, peerHeights.getClusterHeight());
+            }
         }
     }
 
@@ -268,7 +275,7 @@ public final class Synchronizer {
         if (!context.isVoting() && peerHeights.getClusterHeight() > 0) {
             return State.OBSERVING;
         }
-        if (getStallMillis() >= STALL_MILLIS) {
+        if (getStallMillis() >= STALL_MILLIS || isAwaitedByCluster()) {
             return State.STALLED;
         }
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
@@ -278,6 +285,16 @@ public final class Synchronizer {
         return isDownloading() && isBelowTarget && chain.getDecidedHeight() < peerHeights.getClusterHeight()
                 ? State.DOWNLOADING
                 : State.FOLLOWING;
+    }
+
+    /** False while downloads will overtake anything decided here. */
+    private boolean needsUnits() {
+        return !isDownloading() || (context.isVoting() && isBlockingCluster());
+    }
+
+    /** True if the cluster may be waiting for this validator's shares, which it can sign only after the certified blocks. */
+    private boolean isAwaitedByCluster() {
+        return isLagging() && !blockProgress.isRising(context.getNowMillis());
     }
 
     private boolean isDownloading() {

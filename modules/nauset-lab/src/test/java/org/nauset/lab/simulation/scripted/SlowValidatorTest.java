@@ -65,6 +65,16 @@ class SlowValidatorTest {
         assertThat(cluster.getReportedHeight()).isGreaterThan(height + 10);
     }
 
+    /** Deciding the 50 blocks of its lag would take 15 s. */
+    @Test
+    void downloadsItsLagOnceTheClusterWaits() {
+        long height = stopValidatorAfterALag();
+
+        cluster.runFor(8000);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(height + 3);
+    }
+
     @Test
     @ExpectedToFail("the validator must first work off its lag, with the CPU that it has")
     void orderingPausesForUnderThreeSeconds() {

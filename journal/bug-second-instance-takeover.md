@@ -36,4 +36,4 @@ with the checks of claims removed. `claimsOfProcessesThatNeverSignedStopNoIntact
 
 **Cost.** One round trip and one fsync per recovery; two message types in peer version 3, and one safety record. An original disk that returns
 after a replacement has made its claim waits 5 to 8 s, even if the replacement never signed. A start or an outage whose pass takes over 4 s costs one more round trip,
-and a validator whose round trips to a quorum always take over 4 s does not sign.
+and [slower links](bug-slow-link-never-signs.md) need an extension.

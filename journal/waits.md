@@ -19,7 +19,7 @@ connected honest validators. "Waiting" means that the (f + 1)-th highest claimed
 
 | Wait | Ends | What f liars can do |
 |---|---|---|
-| Before the first download | After 600 ms without a block while any peer is ahead | Start it early |
+| Before the first download | After 600 ms without a block while any peer is ahead, or without one in a cluster that is over five ahead | Start it early |
 | `AWAITING_SNAPSHOT` | After 3 s | Nothing |
 | `DOWNLOADING` | At the target or the (f + 1)-th highest claim. It also fetches and decides after 3 s without a block while the cluster is waiting | Nothing |
 | Heights above the q-th status are queued | When the cluster is waiting, that status has not risen for 3 s, or fewer than f + 1 sources are slow | Prolong it only while they complete checkpoints and an honest source is slow |
@@ -39,7 +39,8 @@ connected honest validators. "Waiting" means that the (f + 1)-th highest claimed
 | A reply's unit must be admitted | Status exchange and fetching bring it, or a checkpoint covers it | Not be counted |
 | Units wait until the forkers are known | At q - 1 statuses; peers answer a status with the proofs that it lacks | Not be counted |
 | Between a claim and its check | After 5 to 8 s; 13 to 16 s after another process's higher claim | Nothing, because claims are signed |
-| A pass that took over 4 s is repeated | At the first one whose q - 1 replies take under 4 s | Nothing |
+| A pass that took over 4 s is repeated | At the first one whose q - 1 replies take under 4 s, or under twice the two previous ones' time and 60 s | Nothing |
+| A claim's reply waits for an earlier extension | After at most 112 s | Delay only their own claims |
 | The fence | When the others have completed its round | Nothing |
 
 ## Block

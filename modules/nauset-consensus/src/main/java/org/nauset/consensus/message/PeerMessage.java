@@ -72,7 +72,7 @@ public sealed interface PeerMessage
         SIGNER_REPORT(SignerReport::read, false, PeerVersion.V3),
         /** The body of RESHARING, with the kind RECORD, which peer version 2 rejects. */
         RESHARING_RECORD(ResharingMessage::read, true, PeerVersion.V3),
-        /** The bodies of RECOVERY_REQUEST and RECOVERY_REPLY, followed by a {@link SigningClaim}. */
+        /** The bodies of RECOVERY_REQUEST and RECOVERY_REPLY, followed by a {@link SigningClaim} or a request's extension. */
         CLAIM_REQUEST(RecoveryRequest::readWithClaim, false, PeerVersion.V3),
         CLAIM_REPLY(RecoveryReply::readWithClaim, false, PeerVersion.V3);
 

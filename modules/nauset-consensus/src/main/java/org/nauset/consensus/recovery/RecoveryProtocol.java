@@ -43,8 +43,6 @@ public final class RecoveryProtocol {
     private static final long MAX_PASS_INTERVAL_MILLIS = 8000;
     /** Well below MIN_PASS_INTERVAL_MILLIS, after which another instance may have taken over. */
     private static final long MAX_SIGNING_PAUSE_MILLIS = 2000;
-    /** A pass permits a unit until this long after its start, because a claim may have followed each of its replies. */
-    private static final long PASS_LIFETIME_MILLIS = 4000;
     /** Longer than a running instance's longest interval between units. */
     private static final long WATCH_INTERVAL_MILLIS = 3000;
 
@@ -68,6 +66,7 @@ public final class RecoveryProtocol {
     private final UnitGraph graph;
     private final RandomGenerator random;
     private final SigningClaims claims;
+    private final PassLifetime passLifetime = new PassLifetime();
     /** By creator, the newest validly signed header seen, admitted or not. An own one is durable. */
     private final Map<Integer, SignedHeader> newestHeaders = new HashMap<>();
     /** By peer, the newest unit in its first reply; round 0 if it has none. */
@@ -109,7 +108,11 @@ public final class RecoveryProtocol {
 
     /** Skips the first pass if the previous epoch had finished one, which keeps a round trip out of the boundary. */
     public void inheritPermission(RecoveryProtocol previous) {
-        if (previous.state == State.PERMITTED && signing.getMode() == SigningState.Mode.SIGNING && !isContested) {
+        // Peers forget an extension with its epoch.
+        if (previous.state == State.PERMITTED
+                && !previous.passLifetime.wasLastPassSlow()
+                && signing.getMode() == SigningState.Mode.SIGNING
+                && !isContested) {
             state = State.PERMITTED;
             previous.extendPermission();
             permittedUntilMillis = previous.permittedUntilMillis;
@@ -141,8 +144,7 @@ public final class RecoveryProtocol {
 
     /** A validator that lost its disk does not know its newest unit, so it stays silent until it has signed again. */
     public void handleRequest(int peer, RecoveryRequest request) {
-        claims.recordClaim(request.claim());
-        if (signing.getMode() == SigningState.Mode.SIGNING) {
+        if (claims.acceptRequest(peer, request) && signing.getMode() == SigningState.Mode.SIGNING) {
             context.ports()
                     .network()
                     .send(
@@ -170,8 +172,9 @@ public final class RecoveryProtocol {
 
     public void handlePeerConnected(int peer) {
         if (state != State.PERMITTED && context.getNowMillis() >= passStartMillis && !replies.containsKey(peer)) {
-            SigningClaim claim = previousFence < 0 ? null : claims.findClaimForPeer(context.getOwnIndex(), peer);
-            context.ports().network().send(peer, new RecoveryRequest(nonce, claim));
+            RecoveryRequest request =
+                    claims.createRequest(peer, nonce, previousFence >= 0, passLifetime.getExtensionMillis());
+            context.ports().network().send(peer, request);
         }
     }
 
@@ -253,7 +256,7 @@ public final class RecoveryProtocol {
             return;
         }
         state = State.PERMITTED;
-        permittedUntilMillis = passStartMillis + PASS_LIFETIME_MILLIS;
+        permittedUntilMillis = passStartMillis + passLifetime.finishPass(context.getNowMillis() - passStartMillis);
         requestRound = Long.MAX_VALUE;
         if (signing.isRecovering() || isContested) {
             finishRecoveryPass(

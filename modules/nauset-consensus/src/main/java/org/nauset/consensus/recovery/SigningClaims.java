@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -19,6 +20,11 @@ final class SigningClaims {
     private final CoreContext context;
     private final RandomGenerator random;
     private final Map<Integer, SigningClaim> highestClaims = new HashMap<>();
+    /** By validator, when the last unit that an extended pass has permitted no longer needs extra time to arrive. */
+    private final Map<Integer, Long> extensionEndMillis = new HashMap<>();
+    /** By validator, its extensionEndMillis when its highest claim arrived. Later replies show that claim. */
+    private final Map<Integer, Long> claimStartMillis = new HashMap<>();
+
     private @Nullable SigningClaim ownClaim;
 
     SigningClaims(CoreContext context) {
@@ -34,15 +40,34 @@ final class SigningClaims {
     void recordClaim(@Nullable SigningClaim claim) {
         if (claim != null && claim.isAbove(highestClaims.get(claim.creator()))) {
             highestClaims.put(claim.creator(), claim);
+            claimStartMillis.put(claim.creator(), extensionEndMillis.getOrDefault(claim.creator(), Long.MIN_VALUE));
         }
+    }
+
+    /** Records the claim and the extension. Returns false if the reply must wait for the end of an earlier extension. */
+    boolean acceptRequest(int peer, RecoveryRequest request) {
+        recordClaim(request.claim());
+        long nowMillis = context.getNowMillis();
+        if (request.claim() != null && nowMillis < claimStartMillis.getOrDefault(peer, Long.MIN_VALUE)) {
+            return false;
+        }
+        // The permitted unit crosses the slow link too, so the extension counts twice.
+        extensionEndMillis.merge(peer, nowMillis + 2L * request.extensionMillis(), Math::max);
+        return true;
+    }
+
+    /** Omits the own claim and the extension if the connection to peer cannot carry them. */
+    RecoveryRequest createRequest(int peer, long nonce, boolean isClaiming, int extensionMillis) {
+        return supportsClaims(peer)
+                ? new RecoveryRequest(
+                        nonce, isClaiming ? highestClaims.get(context.getOwnIndex()) : null, extensionMillis)
+                : new RecoveryRequest(nonce);
     }
 
     /** Returns the highest claim of creator, or null if there is none or the connection to peer cannot carry it. */
     @Nullable
     SigningClaim findClaimForPeer(int creator, int peer) {
-        return context.ports().network().getPeerVersion(peer).supportsType(PeerMessage.Type.CLAIM_REQUEST)
-                ? highestClaims.get(creator)
-                : null;
+        return supportsClaims(peer) ? highestClaims.get(creator) : null;
     }
 
     /** Returns the claim of another process with the own keys, if it is above this directory's. */
@@ -74,5 +99,9 @@ final class SigningClaims {
         claim.write(writer);
         context.ports().store().putSafetyRecord(RECORD_KEY, writer.toBytes());
         return claim.round();
+    }
+
+    private boolean supportsClaims(int peer) {
+        return context.ports().network().getPeerVersion(peer).supportsType(PeerMessage.Type.CLAIM_REQUEST);
     }
 }

@@ -71,7 +71,10 @@ public final class SampleMessages {
                         random.nextLong(),
                         random.nextBoolean() ? samples.createSignedHeader() : null,
                         random.nextBoolean() ? samples.createSignedHeader() : null);
-            case CLAIM_REQUEST -> new RecoveryRequest(random.nextLong(), createClaim(samples));
+            case CLAIM_REQUEST ->
+                random.nextBoolean()
+                        ? new RecoveryRequest(random.nextLong(), createClaim(samples), random.nextInt(2))
+                        : new RecoveryRequest(random.nextLong(), null, 1 + random.nextInt(65_535));
             case CLAIM_REPLY ->
                 new RecoveryReply(random.nextLong(), null, samples.createSignedHeader(), createClaim(samples));
             case FORK_PROOF -> new ForkProofMessage(samples.createForkProof());

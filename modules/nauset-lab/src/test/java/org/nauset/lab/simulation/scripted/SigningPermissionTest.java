@@ -124,6 +124,20 @@ class SigningPermissionTest {
         assertThat(cluster.getValidator(0).getHighestSentRound()).isEqualTo(round);
     }
 
+    /** The first instance may sign until 14 s after its request, and its unit may take 10 s more. */
+    @Test
+    void recoveryOutlastsTheExtendedPassOfAnotherInstance() {
+        otherInstance.network.broadcast(new RecoveryRequest(1, null, 10_000));
+        cluster.runFor(100);
+
+        cluster.replaceDisk(INDEX);
+        cluster.runFor(24_000);
+
+        assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
+        cluster.runFor(6000);
+        assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+    }
+
     @Test
     void instanceThatSeesAnotherSignRenewsNoClaim() {
         Set<SigningClaim> claims = new HashSet<>();
@@ -237,7 +251,7 @@ class SigningPermissionTest {
                 index,
                 round,
                 1);
-        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(1, claim));
+        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(1, claim, 0));
     }
 
     private void restoreBackupWithoutTheNewestUnit(Runnable restoreKeyDirectory) {

@@ -89,6 +89,49 @@ class SlowLinkTest {
                 .isEqualTo(after.quorumRound() - before.quorumRound());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1500, false", "2500, false", "2500, true", "4000, true"})
+    void orderingContinuesOverALinkWithALongDelay(long delayMillis, boolean restarts) {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.stopValidator(3);
+        delayLinks(cluster, delayMillis);
+        if (restarts) {
+            cluster.stopValidator(0);
+            cluster.startValidator(0);
+        }
+        cluster.runFor(30_000);
+        long height = cluster.getReportedHeight();
+
+        cluster.runFor(120_000);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(height + 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, false", "500, true", "1500, false", "1500, true", "2500, false", "2500, true"})
+    void validatorThatStartsBehindALongDelaySignsAgain(long delayMillis, boolean losesDisk) {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.stopValidator(0);
+        if (losesDisk) {
+            cluster.wipeDisk(0);
+        }
+        delayLinks(cluster, delayMillis);
+        cluster.runFor(10_000);
+        long round = cluster.getStatus(1).quorumRound();
+
+        cluster.startValidator(0);
+
+        cluster.waitUntil("a unit", () -> cluster.getValidator(0).getHighestSentRound() > round);
+    }
+
+    /** Delays both directions of validator 0's links. */
+    private static void delayLinks(ScriptedCluster cluster, long delayMillis) {
+        for (int peer = 1; peer < 4; peer++) {
+            cluster.simulation.getNetwork().setExtraDelayMicros(0, peer, 1000 * delayMillis);
+            cluster.simulation.getNetwork().setExtraDelayMicros(peer, 0, 1000 * delayMillis);
+        }
+    }
+
     @Test
     void unitsLostWithAConnectionAreFetchedAtOnceAfterAStall() {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});

@@ -23,7 +23,7 @@ import {
   verifyEpochProof,
 } from "./epoch.js";
 import type { Genesis } from "./genesis.js";
-import { EnvelopeOutcome } from "./outcome.js";
+import { EnvelopeOutcome, RevokedError } from "./outcome.js";
 import { fetchCertificate, verifyEndorsement } from "./tls.js";
 
 const PROTO_FILE = fileURLToPath(new URL("../../nauset.proto", import.meta.url));
@@ -58,6 +58,7 @@ export class ValidatorConnection {
     private readonly genesis: Genesis,
     private readonly credentials: Credentials,
     private readonly validatorIndex: number,
+    private readonly address: string,
     private readonly client: grpc.Client,
     private readonly metadata: grpc.Metadata,
   ) {}
@@ -97,16 +98,19 @@ export class ValidatorConnection {
       credentials.signToken(genesis.clusterId, validatorIndex, isGenesisKey ? undefined : validatorKey),
     );
     metadata.set("nauset-epoch", `${epoch}`);
-    return new ValidatorConnection(genesis, credentials, validatorIndex, client, metadata);
+    return new ValidatorConnection(genesis, credentials, validatorIndex, address, client, metadata);
   }
 
   /**
    * For an application without a stored cursor. Follows the epoch proofs, asks a quorum of the newest committee, and
-   * tolerates f false answers.
+   * tolerates f false answers. Throws a RevokedError if the gateway has been revoked.
    *
    * @param addresses by validator index, in place of the committee's
    */
   async getGatewayCursor(addresses: Record<number, string> = {}): Promise<GatewayCursor> {
+    if (this.address !== this.genesis.getMember(this.validatorIndex).client_address) {
+      addresses = { [this.validatorIndex]: this.address, ...addresses };
+    }
     let result: GatewayCursor | Committee = createGenesisCommittee(this.genesis);
     while ("epoch" in result) {
       result = await this.queryCommittee(result, addresses);
@@ -229,6 +233,9 @@ export class ValidatorConnection {
       await Promise.race([Promise.allSettled(sources), sleep(EPOCH_PROOF_TIMEOUT_MILLIS, undefined, { signal })]);
       return newest === committee ? cursor : newest;
     } catch (error) {
+      if (error instanceof RevokedError) {
+        throw error;
+      }
       // More than f validators of a replaced committee may be gone.
       await Promise.allSettled(sources);
       if (newest !== committee) {
@@ -282,8 +289,12 @@ export class ValidatorConnection {
         const batches = this.openStream<ReceiptBatch>("WatchReceipts", { fromOrdinal: `${ordinal}` }, {});
         signal.addEventListener("abort", () => batches.cancel());
         try {
-          if ((await this.verifyReceiptStream(batches, ordinal).next()).done) {
+          const { done, value: receipt } = await this.verifyReceiptStream(batches, ordinal).next();
+          if (done) {
             throw new VerificationError(`the receipt stream ended before ordinal=${ordinal}`);
+          }
+          if (receipt.kind === EntryKind.REVOCATION) {
+            throw new RevokedError(receipt, []);
           }
           return true;
         } catch (error) {

@@ -1,6 +1,7 @@
 /** Derives a gateway's cursor from validators of which f may lie. */
 import { setTimeout as sleep } from "node:timers/promises";
 import { computeFaultBound } from "./epoch.js";
+import { RevokedError } from "./outcome.js";
 
 const POLL_INTERVAL_MILLIS = 100;
 
@@ -49,7 +50,7 @@ async function waitForOrdinal(source: CursorSource, minOrdinal: bigint, signal: 
   return cursor;
 }
 
-/** Resolves with the first n - f results, or rejects with the first error once more than f requests have failed. */
+/** Resolves with the first n - f results, or rejects with a proven revocation or the first of over f errors. */
 function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Result[]> {
   const faultBound = computeFaultBound(requests.length);
   const results: Result[] = [];
@@ -58,7 +59,8 @@ function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Result[]> {
     for (const request of requests) {
       request.then(
         (result) => results.push(result) === requests.length - faultBound && resolve([...results]),
-        (error) => errors.push(error) > faultBound && reject(errors[0]),
+        (error) =>
+          error instanceof RevokedError ? reject(error) : errors.push(error) > faultBound && reject(errors[0]),
       );
     }
   });

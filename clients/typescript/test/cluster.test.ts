@@ -113,6 +113,7 @@ test("learns the outcome of each payload after its revocation", OPTIONS, async (
     assert.deepEqual(error.payloadReceipts, [receipts[0], undefined]);
     return true;
   });
+  await assert.rejects(gateway.getGatewayCursor(), RevokedError);
 });
 
 test("keeps reading after a consumer has blocked the event loop beyond a probe's timeout", OPTIONS, async (context) => {
@@ -179,7 +180,8 @@ test("finds the true cursor although its own validator lies", OPTIONS, async (co
   }
 });
 
-test("reports a connection that is dropped silently, and keeps an idle one", OPTIONS, async (context) => {
+/** Forwards connections to validator 0. */
+async function startProxy(context: TestContext) {
   const target = new URL(`tcp://${genesis.getMember(0).client_address}`);
   const sockets: Socket[] = [];
   const proxy = createServer((socket) => {
@@ -193,6 +195,24 @@ test("reports a connection that is dropped silently, and keeps an idle one", OPT
   });
   await once(proxy, "listening");
   const address = `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  return { address, sockets };
+}
+
+test("finds the cursor through the address that its connection was opened with", OPTIONS, async (context) => {
+  const { address, sockets } = await startProxy(context);
+  const gateway = await ValidatorConnection.open(genesis, gatewayCredentials, 0, address);
+  context.after(() => gateway.close());
+  await gateway.getGatewayCursor();
+  const socketCount = sockets.length;
+  // A new cluster leaves epoch 0 by itself, and a later epoch's query opens connections of its own.
+  while (sockets.length === socketCount && !context.signal.aborted) {
+    await gateway.getGatewayCursor({ 1: genesis.getMember(2).client_address });
+  }
+  assert.ok(sockets.length > socketCount);
+});
+
+test("reports a connection that is dropped silently, and keeps an idle one", OPTIONS, async (context) => {
+  const { address, sockets } = await startProxy(context);
   const reader = await ValidatorConnection.open(genesis, readerCredentials, 0, address);
   context.after(() => reader.close());
   let isDropped = false;

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -29,6 +30,7 @@ class ClusterRunTest {
 
     private final List<LabProcess> processes = new ArrayList<>();
     private final List<OrderReader> readers = new ArrayList<>();
+    private int basePort;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
@@ -88,6 +90,12 @@ class ClusterRunTest {
                         LabProcess.TIMEOUT))
                 .isTrue();
         parts.getFirst().close();
+        // The killed validator keeps its ports until its last thread has ended.
+        assertThat(waitUntil(
+                        () -> IntStream.range(basePort, basePort + ValidatorAddresses.PORTS_PER_VALIDATOR)
+                                .allMatch(LoopbackPorts::isPortFree),
+                        LabProcess.TIMEOUT))
+                .isTrue();
         parts.set(0, startHost(0, startSeconds));
         waitForParts(parts, 0);
         JsonNode summary = startLab("merge", scenario, "--results-dir", results).waitForSummary();
@@ -139,7 +147,7 @@ class ClusterRunTest {
     private Path prepareCluster(String faults, int hostCount) throws IOException, InterruptedException {
         Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1\n");
         Path scenario = writeScenario("\"none\"", faults, DRAIN_SECONDS + HOST_START_TIMEOUT_SECONDS);
-        int basePort = LoopbackPorts.reservePorts(hostCount * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        basePort = LoopbackPorts.reservePorts(hostCount * ValidatorAddresses.PORTS_PER_VALIDATOR);
         startLab(
                         "prepare",
                         scenario,

@@ -21,5 +21,5 @@ never rejoin after retention.
 | An accumulator of all headers in each snapshot | The proof for an old height needs hashes that a peer must keep for every block, for ever, also those that it has skipped |
 | Stop serving the old blocks until they are linked | Every validator that rejoins after retention would withhold confirmed history, perhaps its last copy |
 
-**Tests.** `ConflictingChainTest.stopsBeforeInstallingASnapshotThatLacksItsUnits` has the timestamps.
+**Tests.** `ConflictingChainTest.stopsBeforeInstallingASnapshotThatLacksItsUnits` failed without the check of timestamps.
 `stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains` is an expected failure.

@@ -20,12 +20,17 @@ skip those rounds. That queue grew without a bound, and the checks of downloaded
 | On demand | About 50 blocks | 17 s |
 
 **A second cause.** It held the units of those 50 blocks, so it decided each one, at three tasks per block, while the cluster waited. Now a lagging validator downloads
-them once the cluster has certified nothing for 600 ms, verifies them on the critical workers, and decides no height whose block it has. The pause fell to under 7 s.
+them once the cluster has certified nothing for 600 ms, verifies them on the critical workers, and decides no height whose block it has. The fourth new block now follows after 7.1 s.
+
+| Built and rejected | Fourth block | Reason |
+|---|---|---|
+| Decide nothing while the cluster waits | 5.2 s | Still over 3 s, and lying sources would set the pace of a validator that holds the units |
+| The same whenever it is over five blocks behind | 3.6 s | The same, and every short lag would download its payloads twice |
 
 **What stays open.** Such a validator must still finish its queued tasks, about 2 s of them before each of two downloads, and then sets the pace. It counts among the f.
 No rule can bound the pause for every speed: with little enough CPU a validator is a stopped one, and fewer than q remain.
 
 **Tests.** `SlowValidatorTest.lagStaysBelowTwoSnapshotIntervalsAndOrderingResumes` has the second row, and the first row violates both of its limits.
-`downloadsItsLagOnceTheClusterWaits` has the second cause. `orderingPausesForUnderThreeSeconds` is an expected failure.
+`downloadsItsLagOnceTheClusterWaits` failed without the second fix. `orderingPausesForUnderThreeSeconds` is an expected failure.
 
 **Cost.** After a download, the first decision waits for one beacon. In a pause of the cluster, a lagging validator downloads blocks whose units it holds.

@@ -19,7 +19,7 @@ Following their own clocks would date every later receipt a year ahead in the se
 returns. Likewise, a clock whose units take D to arrive looks like one that is D behind. The lead of 1 s and the wait of 3 s cover a D of about 4 s.
 
 **Tests.** In `BlockTimeTest`: `slowValidatorThatFreezesAndWrongClockMisdateNoInstruction`, `disconnectedValidatorsAndWrongClocksMisdateNoInstruction` and
-`passedDeadlineExpiresBesideAStoppedValidatorAndAWrongClock`. `minorityOfClocksThatAreAheadLeavesBlockTimeCorrect` guards the upper bound. The expected failure with a delay of
+`passedDeadlineExpiresBesideAStoppedValidatorAndAWrongClock` failed without the fix. `minorityOfClocksThatAreAheadLeavesBlockTimeCorrect` guards the upper bound. The expected failure with a delay of
 4 s became a passing test with 3.8 s and an expected failure with 4.8 s, both in version 3. The restart is a second expected failure.
 
 **Cost.** Blocks of protocol version 3 differ, and earlier versions keep the bug. Block time is now ahead for good once f + 1 validators have each seen a majority of

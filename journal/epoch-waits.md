@@ -42,8 +42,3 @@ A reviewer (a model) suspected that a validator which missed such a change drops
 70,000 bytes returned to a cluster whose units averaged 830 kB. It entered the new epoch 8 s after its start, and logged no oversized frame. A link skips
 such frames once one frame has shown the peer's later epoch. By reading, a large unit that precedes the first status closes that one connection, which is
 dialed again.
-
-## A mistyped index in `peer_addresses`
-
-The index cannot be refused: an operator may set a newcomer's address before the change, and a validator without its proofs knows only the genesis
-members. The start logs a warning for each index that is no current member.

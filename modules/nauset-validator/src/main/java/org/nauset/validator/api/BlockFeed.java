@@ -1,13 +1,18 @@
 package org.nauset.validator.api;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.Digest;
 
 /** Distributes certified blocks to the open streams on a thread of its own, and keeps the recent ones' receipts. */
 final class BlockFeed implements AutoCloseable {
@@ -17,12 +22,25 @@ final class BlockFeed implements AutoCloseable {
      */
     private static final int MAX_QUEUED_BLOCKS = 32;
 
+    /**
+     * Enough for a gateway and its successor. A key's older streams are surplus: they get their receipts by replay, which is
+     * divided among members, so that copies delay no other member.
+     */
+    private static final int MAX_LIVE_STREAMS_PER_GATEWAY = 2;
+
     private final ApiContext context;
-    private final ExecutorService executor;
+    private final ThreadPoolExecutor executor;
     private final RecentBlocks recentBlocks = new RecentBlocks();
     private final Set<ReceiptStream> receiptStreams = ConcurrentHashMap.newKeySet();
     private final Set<EntryStream> entryStreams = ConcurrentHashMap.newKeySet();
+    private final Set<ReceiptStream> surplusStreams = ConcurrentHashMap.newKeySet();
+    /** Oldest first. Guarded by the monitor of this object. */
+    private final ListMultimap<Digest, ReceiptStream> streamsByGateway = ArrayListMultimap.create();
+
     private volatile @Nullable CertifiedBlock newestBlock;
+
+    /** The surplus streams whose replay has yet to be requested. Used only by the feed thread. */
+    private final Set<ReceiptStream> skippedStreams = new HashSet<>();
 
     /** Used only by the feed thread. The first block always counts as a jump, since replayed blocks are not reported. */
     private long distributedHeight = -1;
@@ -68,12 +86,19 @@ final class BlockFeed implements AutoCloseable {
         return recentBlocks;
     }
 
-    void addReceiptStream(ReceiptStream stream) {
+    synchronized void addReceiptStream(ReceiptStream stream) {
+        List<ReceiptStream> gatewayStreams = streamsByGateway.get(stream.getGatewayId());
+        findOldestLiveStream(gatewayStreams).ifPresent(surplusStreams::add);
+        gatewayStreams.add(stream);
         receiptStreams.add(stream);
     }
 
-    void removeReceiptStream(ReceiptStream stream) {
+    synchronized void removeReceiptStream(ReceiptStream stream) {
         receiptStreams.remove(stream);
+        surplusStreams.remove(stream);
+        List<ReceiptStream> gatewayStreams = streamsByGateway.get(stream.getGatewayId());
+        gatewayStreams.remove(stream);
+        findOldestLiveStream(gatewayStreams).ifPresent(surplusStreams::remove);
     }
 
     void addEntryStream(EntryStream stream) {
@@ -116,15 +141,30 @@ final class BlockFeed implements AutoCloseable {
         return streamCount;
     }
 
+    /** Empty while the gateway may have a further live stream. */
+    private static Optional<ReceiptStream> findOldestLiveStream(List<ReceiptStream> gatewayStreams) {
+        int index = gatewayStreams.size() - MAX_LIVE_STREAMS_PER_GATEWAY;
+        return index < 0 ? Optional.empty() : Optional.of(gatewayStreams.get(index));
+    }
+
     private void distributeBlock(CertifiedBlock block) {
         boolean isJump = block.getHeight() != distributedHeight + 1;
         distributedHeight = block.getHeight();
         ReceiptBlock receipts = recentBlocks.addBlock(block);
         for (ReceiptStream stream : receiptStreams) {
-            stream.deliverLiveBlock(receipts);
+            if (!surplusStreams.contains(stream)) {
+                stream.deliverLiveBlock(receipts);
+            } else if (receipts.findFirstIndex(stream.getGatewayId()) != ReceiptBlock.NO_INDEX) {
+                skippedStreams.add(stream);
+            }
             if (isJump) {
                 stream.resynchronizeStream();
             }
+        }
+        // A replay locks recentBlocks, so the queued blocks come first.
+        if (executor.getQueue().isEmpty()) {
+            skippedStreams.forEach(ReceiptStream::resynchronizeStream);
+            skippedStreams.clear();
         }
         entryStreams.forEach(EntryStream::requestStep);
         context.submissionQueue().recordFinalEntries(block.entries());

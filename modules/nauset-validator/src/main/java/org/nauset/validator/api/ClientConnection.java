@@ -23,6 +23,7 @@ import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.rate.TokenBucket;
 import org.nauset.validator.api.fairness.Account;
 import org.nauset.validator.api.fairness.FairExecutor;
+import org.nauset.validator.api.fairness.RefusalBudget;
 import org.nauset.validator.api.fairness.SharedResource.Allocation;
 
 /**
@@ -59,6 +60,10 @@ final class ClientConnection {
     /** Pays for throttled reads: the remote address, and later the first caller. */
     private Account account;
 
+    /** The buffers that wait while the connection is throttled. Null before the authentication. */
+    private @Nullable Allocation waitingInput;
+
+    private long waitingBytes;
     private Runnable taskCancellation = () -> {};
     private long receivedBytes;
     private boolean isRegistered;
@@ -156,12 +161,24 @@ final class ClientConnection {
 
     /** Whether the next received buffer must wait for a turn. */
     boolean isThrottled() {
-        return !isAuthenticated() || System.nanoTime() - throttleEndNanos < 0;
+        return !isAuthenticated()
+                || hasExceededCallRate()
+                || !getRefusalBudget().hasRoom(account.memberIndex());
     }
 
     void recordWaitingBytes(int sizeBytes) {
         receivedBytes += sizeBytes;
         handshakeBytes.setAmount(receivedBytes);
+        addWaitingBytes(sizeBytes);
+    }
+
+    void recordPassedBytes(int sizeBytes) {
+        addWaitingBytes(-sizeBytes);
+    }
+
+    /** @param queuedCount the envelopes that were neither refused nor repeated */
+    void recordSubmitRequest(int envelopeCount, int queuedCount) {
+        getRefusalBudget().recordRequest(account.memberIndex(), envelopeCount, queuedCount);
     }
 
     void scheduleRead(Runnable read) {
@@ -177,8 +194,10 @@ final class ClientConnection {
                 handshakeSlot.resetAge();
                 read.run();
             });
-        } else if (isThrottled()) {
+        } else if (hasExceededCallRate()) {
             submitTask(getCallExecutor(), read);
+        } else if (isThrottled()) {
+            getRefusalBudget().deferRead(account.memberIndex(), read);
         } else {
             getEventLoop().execute(read);
         }
@@ -210,6 +229,8 @@ final class ClientConnection {
         if (!isAuthenticated()) {
             account = callerAccount;
             endHandshake();
+            waitingInput = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, account, 0, this));
+            runAtClose(waitingInput::release);
         }
         verifiedSignatures.put(token.caller(), token.signature());
         recordInput();
@@ -270,6 +291,21 @@ final class ClientConnection {
         if (tlsContext != null) {
             channel.pipeline().addAfter(tlsContext.name(), null, new FrameCopier());
         }
+    }
+
+    private void addWaitingBytes(int sizeBytes) {
+        waitingBytes += sizeBytes;
+        if (waitingInput != null) {
+            waitingInput.setAmount(isThrottled() ? waitingBytes : 0);
+        }
+    }
+
+    private RefusalBudget getRefusalBudget() {
+        return executors.getLoopExecutors(getEventLoop()).refusals();
+    }
+
+    private boolean hasExceededCallRate() {
+        return System.nanoTime() - throttleEndNanos < 0;
     }
 
     private boolean isAuthenticated() {

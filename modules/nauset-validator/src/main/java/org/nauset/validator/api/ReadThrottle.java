@@ -9,7 +9,7 @@ import java.util.Queue;
 /**
  * The first handler of a client connection, before TLS. While the connection is throttled, each received buffer waits
  * for its turn on a fair executor, which then pays for everything that the buffer causes: the TLS handshake, token checks
- * and the start of calls. Otherwise buffers pass at once.
+ * and the start of calls. Buffers also wait while the member has used up its refusals. Otherwise buffers pass at once.
  */
 final class ReadThrottle extends ChannelDuplexHandler {
     /** More than the flights of a handshake, so that reading rarely pauses. A buffer has 2 to 64 KiB. */
@@ -58,6 +58,7 @@ final class ReadThrottle extends ChannelDuplexHandler {
         if (buffer == null) {
             return;
         }
+        connection.recordPassedBytes(buffer.capacity());
         context.fireChannelRead(buffer);
         context.fireChannelReadComplete();
         if (!waitingBuffers.isEmpty()) {

@@ -64,7 +64,11 @@ final class ReceiptStream {
         archiveStep = new CallStep(context, archiveExecutor, responses, this::replayFromArchive);
     }
 
-    /** Call when the live feed may have passed receipts by: at the start, and after a jump in heights. */
+    Digest getGatewayId() {
+        return gatewayId;
+    }
+
+    /** Call when the live feed may have passed receipts by: at the start, after a jump in heights, or for a surplus stream. */
     synchronized void resynchronizeStream() {
         isBehind = true;
         if (!finishCatchUp()) {

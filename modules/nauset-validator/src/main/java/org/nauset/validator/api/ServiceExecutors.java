@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.nauset.validator.api.fairness.CpuBudget;
 import org.nauset.validator.api.fairness.FairExecutor;
+import org.nauset.validator.api.fairness.RefusalBudget;
 
 /**
  * Runs all client work other than live submissions and receipts within a bounded part of the CPU, so that rounds come
@@ -31,7 +32,8 @@ final class ServiceExecutors implements AutoCloseable {
      *
      * @param startedHandshakes a connection's buffers after its first, which must not wait behind all new connections again
      */
-    record LoopExecutors(FairExecutor newHandshakes, FairExecutor startedHandshakes, FairExecutor calls) {}
+    record LoopExecutors(
+            FairExecutor newHandshakes, FairExecutor startedHandshakes, FairExecutor calls, RefusalBudget refusals) {}
 
     private final Consumer<Throwable> failureHandler;
     private final CpuBudget serviceBudget;
@@ -69,7 +71,8 @@ final class ServiceExecutors implements AutoCloseable {
                 _ -> new LoopExecutors(
                         createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS),
                         createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS),
-                        createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS)));
+                        createExecutor(eventLoop, serviceBudget, CALL_OVERHEAD_NANOS),
+                        new RefusalBudget(task -> scheduleSlice(eventLoop, task, 0))));
     }
 
     /** For lookups that may block on the disk. */
@@ -107,15 +110,15 @@ final class ServiceExecutors implements AutoCloseable {
 
     private FairExecutor createExecutor(ScheduledExecutorService thread, CpuBudget budget, long taskOverheadNanos) {
         return new FairExecutor(
-                (slice, delayNanos) -> {
-                    try {
-                        var _ = thread.schedule(() -> runSlice(slice), delayNanos, TimeUnit.NANOSECONDS);
-                    } catch (RejectedExecutionException exception) {
-                        // The validator is stopping, and every call with it.
-                    }
-                },
-                budget,
-                taskOverheadNanos);
+                (slice, delayNanos) -> scheduleSlice(thread, slice, delayNanos), budget, taskOverheadNanos);
+    }
+
+    private void scheduleSlice(ScheduledExecutorService thread, Runnable slice, long delayNanos) {
+        try {
+            var _ = thread.schedule(() -> runSlice(slice), delayNanos, TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException exception) {
+            // The validator is stopping, and every call with it.
+        }
     }
 
     private void runSlice(Runnable slice) {

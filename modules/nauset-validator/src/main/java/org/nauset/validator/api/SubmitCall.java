@@ -64,6 +64,8 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
     private boolean reportsAcceptance;
     private long nextReportNanos = System.nanoTime();
     private long reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
+    /** Of the current request. */
+    private int queuedEnvelopeCount;
 
     SubmitCall(
             ApiContext context,
@@ -98,10 +100,12 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         ApiError statusError = context.getStatus().findSubmissionError();
         session.counters().recordReceivedEnvelopes(session.caller().memberIndex(), request.getEnvelopesCount());
         reportsAcceptance = request.getReportAcceptance();
+        queuedEnvelopeCount = 0;
         for (int index = 0; index < request.getEnvelopesCount(); index++) {
             processEnvelope(request.getEnvelopes(index), statusError);
         }
         submitChain(chain.takeEnvelopes());
+        session.connection().recordSubmitRequest(request.getEnvelopesCount(), queuedEnvelopeCount);
         ApiError connectionError = session.connection().findBadSignatureError();
         if (tryStartBacklogReport()) {
             unsentResponse.setHasBacklog(true);
@@ -287,6 +291,7 @@ final class SubmitCall implements StreamObserver<SubmitRequest>, OutcomeListener
         }
         ApiError error = switch (result) {
             case ACCEPTED -> {
+                queuedEnvelopeCount += envelopes.size();
                 session.counters().recordMergedEnvelopes(envelopes.size() - 1);
                 yield null;
             }

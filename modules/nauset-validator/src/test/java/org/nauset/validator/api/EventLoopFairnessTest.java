@@ -30,12 +30,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -79,13 +79,9 @@ final class EventLoopFairnessTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void handlesASubmissionBeforeMostOfAnotherMembersMalformedRequests() throws Exception {
         var lightCall = openSubmitCall(1);
-        List<ResponseRecorder<SubmitRequest, SubmitResponse>> heavyCalls = new ArrayList<>();
-        while (heavyCalls.size() < HEAVY_STREAM_COUNT) {
-            heavyCalls.add(openSubmitCall(0));
-        }
+        var heavyCalls = openHeavyCalls();
         SubmitRequest lightRequest = SubmitRequest.newBuilder()
                 .addEnvelopes(ApiMessages.toByteString(
                         getGateway(1).signInstruction(0, 300).getEncoded()))
@@ -105,8 +101,32 @@ final class EventLoopFairnessTest {
         assertThat(heavyCount).isLessThanOrEqualTo(HEAVY_STREAM_COUNT / 2);
     }
 
+    /** An empty request has no response, whose bytes would be charged too. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void chargesDeferredInputToItsMemberUntilItIsRead() throws Exception {
+        var heavyCalls = openHeavyCalls();
+        int requestsPerCall = 1024;
+        AtomicInteger requestCount = new AtomicInteger();
+        AtomicLong maxBufferedBytes = new AtomicLong();
+        messageObserver = _ -> {
+            maxBufferedBytes.accumulateAndGet(getBufferedBytes(), Math::max);
+            requestCount.incrementAndGet();
+        };
+
+        serverLoop
+                .submit(() -> heavyCalls.forEach(call -> {
+                    Collections.nCopies(requestsPerCall - 1, SubmitRequest.getDefaultInstance())
+                            .forEach(call.getRequestStream()::onNext);
+                    sendRequest(call, SubmitRequest.getDefaultInstance());
+                }))
+                .sync();
+
+        ApiFixture.waitUntil(
+                () -> requestCount.get() == HEAVY_STREAM_COUNT * requestsPerCall && getBufferedBytes() == 0);
+        assertThat(maxBufferedBytes).hasValueGreaterThan(requestCount.get());
+    }
+
+    @Test
     void sendsAReceiptBeforeMostOfAnotherMembersReceiptStreams() throws Exception {
         List<ResponseRecorder<WatchReceiptsRequest, ReceiptBatch>> calls = new ArrayList<>();
         while (calls.size() <= HEAVY_STREAM_COUNT) {
@@ -116,6 +136,9 @@ final class EventLoopFairnessTest {
         // After its first receipt, each stream follows the live feed.
         publishBlock(fixture.applyBlock(1, getGateway(0), getGateway(1)));
         takeResponses(calls);
+        // This receipt shows that the feed has finished the first block.
+        publishBlock(fixture.applyBlock(1, getGateway(1)));
+        calls.getLast().takeResponse();
         var precedingCount = countPrecedingMessages(() -> publishBlock(fixture.applyBlock(1, getGateway(1))));
         CertifiedBlock heavyBlock = fixture.applyBlock(ApiMessages.MAX_BATCH_RECEIPTS, getGateway(0));
 
@@ -145,6 +168,10 @@ final class EventLoopFairnessTest {
         }
     }
 
+    private long getBufferedBytes() {
+        return server.getResources().getAmount(ResourceKind.BUFFERED_BYTES, 0);
+    }
+
     private void publishBlock(CertifiedBlock block) {
         fixture.ledger.storeBlock(block);
         server.handleCertifiedBlock(block);
@@ -168,6 +195,14 @@ final class EventLoopFairnessTest {
         sendRequest(call, createMalformedRequest(1));
         Preconditions.checkState(call.takeResponse().getResultsCount() == 1, "expected resultCount=1");
         return call;
+    }
+
+    private List<ResponseRecorder<SubmitRequest, SubmitResponse>> openHeavyCalls() throws Exception {
+        List<ResponseRecorder<SubmitRequest, SubmitResponse>> heavyCalls = new ArrayList<>();
+        while (heavyCalls.size() < HEAVY_STREAM_COUNT) {
+            heavyCalls.add(openSubmitCall(0));
+        }
+        return heavyCalls;
     }
 
     private NausetStub connectGateway(int memberIndex) throws IOException {

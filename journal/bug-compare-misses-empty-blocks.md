@@ -14,3 +14,6 @@ A running validator adds its newest checkpoint, verified.
 reproduction passes.
 
 **Cost:** None. Two chains that agree in every entry, and differ only in empty blocks that no two sources show, still pass.
+
+Since the key directory records the signed round, the reproduction's validators no longer become ready after its rollback. An adapted copy
+rolls that directory back too, and passes.

@@ -98,7 +98,14 @@ public final class ChangeChecker {
                 approvedProposals.clear();
             }
             context.coverage().addCount("cancellations", record instanceof CancelRecord ? 1 : 0);
+            StartRecord runningStart = change.start();
             change = change.applyRecord(record, getCommittee());
+            if (runningStart != null && change.isApplicable(runningStart)) {
+                throw new InvariantViolation(
+                        "approved_change",
+                        "the approvals with counter=%s apply again after height=%s"
+                                .formatted(runningStart.counter(), block.getHeight()));
+            }
         }
         if (change.phase() != ChangeState.Phase.COMPLETE) {
             return false;

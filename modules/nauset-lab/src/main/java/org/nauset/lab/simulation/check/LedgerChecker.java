@@ -32,6 +32,8 @@ public final class LedgerChecker {
     private final Map<Digest, ClientModel> clients = new HashMap<>();
     /** By height, the first header digest that was certified or signed by an honest validator. */
     private final NavigableMap<Long, Digest> headerDigests = new TreeMap<>();
+    /** The highest height of an honest validator's share. */
+    private final Map<Integer, Long> signedHeightsByEpoch = new HashMap<>();
     /** Certified blocks whose predecessor nobody has reported yet. */
     private final Map<Long, CertifiedBlock> unappliedBlocks = new HashMap<>();
     /** Holds the units that a later batch could still contain. */
@@ -88,8 +90,28 @@ public final class LedgerChecker {
         return honestHeight;
     }
 
-    /** Checks a checkpoint share of an honest validator, or the header of a certified block. */
-    public void checkHeaderDigest(int validatorIndex, long height, Digest digest) {
+    /** Checks a checkpoint share that an honest validator sends in the epoch with epochNumber. */
+    public void checkShare(int validatorIndex, int epochNumber, long height, Digest digest) {
+        checkHeaderDigest(validatorIndex, height, digest);
+        signedHeightsByEpoch.merge(epochNumber, height, Math::max);
+        checkEpochEnd(epochNumber);
+    }
+
+    /** Shares precede the checkpoint that ends their epoch, so this runs at both events. */
+    private void checkEpochEnd(int epochNumber) {
+        if (epochNumber < changes.getCommittee().epoch()) {
+            long lastHeight = changes.getEpochs().getEpoch(epochNumber + 1).startHeight();
+            long signedHeight = signedHeightsByEpoch.getOrDefault(epochNumber, 0L);
+            if (signedHeight > lastHeight) {
+                throw new InvariantViolation(
+                        "agreement",
+                        "an honest share of epoch=%s has height=%s; expected at most lastHeight=%s"
+                                .formatted(epochNumber, signedHeight, lastHeight));
+            }
+        }
+    }
+
+    private void checkHeaderDigest(int validatorIndex, long height, Digest digest) {
         Digest expected = headerDigests.putIfAbsent(height, digest);
         if (headerDigests.size() > RETAINED_HEIGHT_COUNT) {
             headerDigests.pollFirstEntry();
@@ -157,6 +179,7 @@ public final class LedgerChecker {
         }
         lastHeader = header;
         if (changes.applyBlock(block)) {
+            checkEpochEnd(changes.getCommittee().epoch() - 1);
             orderedUnits.clear();
             orderedForkers.clear();
         }

@@ -258,7 +258,8 @@ final class ProcessMonitor {
                 }
             }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
-            case CheckpointShare share -> cluster.ledger.checkHeaderDigest(index, share.height(), share.headerDigest());
+            case CheckpointShare share ->
+                cluster.ledger.checkShare(index, checkers.committee().epoch(), share.height(), share.headerDigest());
             case PeerStatus sent -> validator.claimedSnapshotHeight = sent.snapshotHeight();
             case AlertCertificate unusedCertificate -> context.coverage().incrementCount("alert_certificates");
             case BlockRequest request ->

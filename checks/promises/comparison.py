@@ -8,6 +8,7 @@ from pathlib import Path
 
 import timing
 from fault_schedule import (
+    ENROLLING_ACTIONS,
     FORKING_ACTIONS,
     LYING_ACTIONS,
     list_reconfigurations,
@@ -124,7 +125,7 @@ def check_readers(scenario, shards, readers, violations):
 def check_other_clients(scenario, orders, violations):
     """Only a liar that enrols gateways adds entries of clients that the genesis does not list."""
     for name, order in orders.items():
-        if members := set(order["other_client_members"]) - select_validators(scenario, {"alternate_enrolments"}):
+        if members := set(order["other_client_members"]) - select_validators(scenario, ENROLLING_ACTIONS):
             violations.add_violation("authentic_entry", f"{name} has unknown gateways of members={sorted(members)}")
 
 

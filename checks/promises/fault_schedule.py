@@ -3,10 +3,14 @@
 import math
 
 FORKING_ACTIONS = {"fork", "fork_bomb", "staggered_fork"}
-LYING_ACTIONS = FORKING_ACTIONS | set(
-    """withhold split_votes censor forge bad_shares false_response flood silent_relay censor_gateways censor_sequences
-    slow_service false_refusal withhold_receipts forged_copies unordered_copies alternate_enrolments""".split()
-)
+# These liars enrol gateways that the genesis does not list.
+ENROLLING_ACTIONS = {"alternate_enrolments", "flood_instructions", "flood_enrolments"}
+LYING_ACTIONS = {
+    *FORKING_ACTIONS,
+    *ENROLLING_ACTIONS,
+    *"""withhold split_votes censor forge bad_shares false_response flood silent_relay censor_gateways censor_sequences
+    slow_service false_refusal withhold_receipts forged_copies unordered_copies""".split(),
+}
 DISK_LOSS_ACTIONS = {"disk_wipe", "disk_rollback"}
 STOPPING_ACTIONS = DISK_LOSS_ACTIONS | {"kill", "pause", "power_loss"}
 OUTAGE_ACTIONS = STOPPING_ACTIONS | {"disk_full", "partition", "one_way_partition"}

@@ -166,15 +166,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     @Override
     public boolean isFinal(Envelope envelope) {
         ClientRecord gateway = registry.findClient(envelope.getClientId());
-        if (gateway == null || envelope.getKind().isRegistration()) {
-            return false;
-        }
-        for (long sequence = envelope.getFirstSequence(); sequence < envelope.getEndSequence(); sequence++) {
-            if (!gateway.isSequenceFinal(sequence)) {
-                return false;
-            }
-        }
-        return true;
+        return gateway != null && !envelope.getKind().isRegistration() && gateway.areSequencesFinal(envelope);
     }
 
     /** The outcome that every later block would give the envelope, or null if one could still make an entry of it. */

@@ -149,7 +149,7 @@ final class EpochSession implements TaskRunner {
         int peerIndex = findPeerIndex(memberIndex);
         if (peerIndex >= 0 && !isStopped) {
             decorator.observeMessage(peerIndex, message);
-            core.handleMessage(peerIndex, message);
+            core.handleMessage(peerIndex, decorator.rewriteMessage(message));
         }
     }
 

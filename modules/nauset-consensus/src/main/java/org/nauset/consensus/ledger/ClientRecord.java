@@ -11,6 +11,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 
 /** The state of one gateway or reader. The consensus thread writes it; the public methods are thread-safe. */
@@ -72,6 +73,16 @@ public final class ClientRecord {
     /** The monitor of this object excludes changes to finalSequences. */
     public synchronized boolean isSequenceFinal(long sequence) {
         return isFinal(sequence);
+    }
+
+    /** Whether every sequence number of the envelope is final. */
+    public synchronized boolean areSequencesFinal(Envelope envelope) {
+        for (long sequence = envelope.getFirstSequence(); sequence < envelope.getEndSequence(); sequence++) {
+            if (!isFinal(sequence)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Bit i is set if baseSequence + i is final. Empty if that earlier lowest open number is far below the present one. */

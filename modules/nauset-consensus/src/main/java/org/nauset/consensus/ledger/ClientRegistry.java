@@ -14,6 +14,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
@@ -88,6 +89,24 @@ public final class ClientRegistry {
             isValid = envelope.verifySignature(cluster.getSigningContext(), gateway.getVerifyingKey());
         }
         return isValid ? Verdict.VALID : Verdict.INVALID;
+    }
+
+    /**
+     * True if no later block of this epoch can make an entry of the envelope, whatever its signature. Only the consensus
+     * thread may call it.
+     */
+    public boolean isObsolete(Envelope envelope) {
+        ClientRecord client = recordsById.get(envelope.getClientId());
+        if (client == null) {
+            if (!envelope.getKind().isRegistration()) {
+                return false;
+            }
+            ClientIdentity identity = envelope.decodeIdentity();
+            return cluster.findMemberKey(identity.memberIndex()) != null && isFull(identity);
+        }
+        return client.isRevoked()
+                || envelope.getKind() == EntryKind.ENROLMENT
+                || (!envelope.getKind().isRegistration() && client.areSequencesFinal(envelope));
     }
 
     void enterEpoch(ClusterContext epochCluster, int epochGapsPerMember) {

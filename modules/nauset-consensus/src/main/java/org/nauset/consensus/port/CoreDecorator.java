@@ -17,4 +17,9 @@ public interface CoreDecorator {
 
     /** Runs on the consensus thread, before the core handles message. */
     default void observeMessage(int peerIndex, VerifiedMessage message) {}
+
+    /** Returns what the core handles in place of message. */
+    default VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        return message;
+    }
 }

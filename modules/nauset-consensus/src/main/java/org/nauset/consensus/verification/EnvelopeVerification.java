@@ -39,6 +39,8 @@ public final class EnvelopeVerification {
     private static final int MAX_OPEN_TASK_COUNT = 16;
     /** About a quarter of a second of one core. Above it, rounds slow to the speed of verification. */
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
+    /** Obsolete envelopes need no check, but are still parsed and stored. So many slow the rounds like one check. */
+    private static final int OBSOLETE_ENVELOPES_PER_CHECK = 4;
     /** Attestations are kept this many rounds below the certified height and above the highest round. */
     private static final int ATTESTATION_ROUNDS = 24;
     /** An attestation waits at most this long for other packets. Its unit is ordered only after two more own units. */
@@ -61,6 +63,9 @@ public final class EnvelopeVerification {
     private final BitSet forgers = new BitSet();
     private int assignedEnvelopeCount;
     private int uncheckedCount;
+    /** In the units that were admitted after the newest own one. */
+    private int obsoleteCount;
+
     private int openTaskCount;
     private long verifiedSignatureCount;
 
@@ -85,15 +90,22 @@ public final class EnvelopeVerification {
         verdictsByUnit = new SlotTable<>(committee.getValidatorCount());
     }
 
-    /** Starts checking a newly admitted unit if it is assigned to this validator. */
+    /** Starts checking a newly admitted unit if it is assigned to this validator. No decided batch may contain the unit. */
     public void handleAdmittedUnit(AdmittedUnit unit) {
         int creator = unit.getReference().creator();
-        if (unit.getEnvelopeCount() == 0 || forgers.get(creator)) {
+        if (creator == settings.validatorIndex()) {
+            obsoleteCount = 0;
+        }
+        if (unit.getEnvelopeCount() == 0) {
+            return;
+        }
+        UnitVerdicts verdicts = getVerdicts(unit);
+        skipObsoleteEnvelopes(verdicts);
+        if (forgers.get(creator)) {
             return;
         }
         boolean isAssigned = !settings.tuning().sharesVerification()
                 || assignment.selectVerifiers(unit.getReference()).get(settings.validatorIndex());
-        UnitVerdicts verdicts = getVerdicts(unit);
         if (isAssigned && !verdicts.isAllValid() && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
             verdicts.isAssigned = true;
             assignedEnvelopeCount += unit.getEnvelopeCount();
@@ -169,9 +181,9 @@ public final class EnvelopeVerification {
         }
     }
 
-    /** The envelopes of assigned and of ordered units whose pass has not ended. */
+    /** The envelopes of assigned and of ordered units whose pass has not ended, and a share of the newest obsolete ones. */
     public int getUncheckedCount() {
-        return uncheckedCount;
+        return uncheckedCount + obsoleteCount / OBSOLETE_ENVELOPES_PER_CHECK;
     }
 
     public boolean isBacklogged() {
@@ -212,6 +224,23 @@ public final class EnvelopeVerification {
             }
         }
         return verdicts;
+    }
+
+    /**
+     * Repeats cost a liar nothing, so they must cost no check. Counting them as valid, also in an attestation, changes no block:
+     * the unit is executed after the present state, on every validator. Below the floor, the history cannot show that.
+     */
+    private void skipObsoleteEnvelopes(UnitVerdicts verdicts) {
+        if (verdicts.isAllValid() || verdicts.unit.getReference().round() < graph.getFloor()) {
+            return;
+        }
+        List<Envelope> envelopes = graph.loadEnvelopes(verdicts.unit);
+        for (int index = 0; index < envelopes.size(); index++) {
+            if (registry.isObsolete(envelopes.get(index))) {
+                verdicts.markValid(index);
+                obsoleteCount++;
+            }
+        }
     }
 
     private void startOrderedPassIfIdle(UnitVerdicts verdicts) {

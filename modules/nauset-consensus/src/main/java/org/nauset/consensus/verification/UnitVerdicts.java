@@ -41,6 +41,10 @@ public final class UnitVerdicts {
         isAllValid = true;
     }
 
+    void markValid(int envelopeIndex) {
+        verdicts[envelopeIndex] = Verdict.VALID;
+    }
+
     Verdict[] copyVerdicts(int fromIndex, int toIndex) {
         return Arrays.copyOfRange(verdicts, fromIndex, toIndex);
     }
@@ -53,7 +57,7 @@ public final class UnitVerdicts {
         return isQueued || openTaskCount > 0;
     }
 
-    /** True if this validator's own checks found every envelope valid. */
+    /** True if this validator's own checks found every envelope valid or obsolete. */
     boolean isCheckedValid() {
         return Arrays.stream(verdicts).allMatch(verdict -> verdict == Verdict.VALID);
     }

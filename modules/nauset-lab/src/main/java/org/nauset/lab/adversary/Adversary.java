@@ -110,6 +110,14 @@ public final class Adversary {
         listActiveBehaviors().forEach(behavior -> behavior.observeMessage(peer, message));
     }
 
+    public VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        VerifiedMessage rewritten = message;
+        for (ScheduledBehavior behavior : behaviors) {
+            rewritten = behavior.behavior().rewriteMessage(rewritten);
+        }
+        return rewritten;
+    }
+
     /** Returns the monotonic milliseconds by which to call it again. */
     public long runStep() {
         return listActiveBehaviors().stream()
@@ -196,6 +204,8 @@ public final class Adversary {
             case FORGE -> new ForgeBehavior(context);
             case FALSE_RESPONSE -> new FalseResponseBehavior(context);
             case FLOOD -> new FloodBehavior(context);
+            case FLOOD_INSTRUCTIONS -> SignatureFloodBehavior.createInstructionFlood(context, member);
+            case FLOOD_ENROLMENTS -> SignatureFloodBehavior.createEnrolmentFlood(context, member);
             case SILENT_RELAY -> new SilentRelayBehavior(context);
             case SLOW_SERVICE -> new SlowServiceBehavior(context, fault, faultTimeSeconds);
             case FORGED_COPIES -> new ForgedCopiesBehavior(context);

@@ -1,15 +1,8 @@
 package org.nauset.lab.adversary;
 
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
-import org.nauset.protocol.crypto.SigningKey;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.encoding.SigningContext;
-import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.ClientIdentity;
-import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** Fills units with enrolments, each followed by the first instruction of its gateway, whose key is then still new. */
@@ -41,34 +34,10 @@ final class AlternateEnrolmentsBehavior implements ByzantineBehavior {
         int pairCount = Math.min(MAX_PAIRS_PER_UNIT, (parameters.maxUnitEnvelopes() - envelopes.size()) / 2);
         List<Envelope> content = new ArrayList<>(envelopes);
         for (int index = 0; index < pairCount && gatewayCount < maxGatewayCount; index++) {
-            content.addAll(signPair(gatewayCount++));
+            OwnGateway gateway = new OwnGateway(context, member, gatewayCount++);
+            content.add(gateway.signEnrolment());
+            content.add(gateway.signEmptyInstruction(0));
         }
         return context.fillUnit(content.stream());
-    }
-
-    /** The key depends only on the indexes, so restarts stay within the same number of IDs. */
-    private List<Envelope> signPair(int gatewayIndex) {
-        SigningContext signingContext = context.cluster().getSigningContext();
-        SigningKey key = member.keyFactory()
-                .apply(Hashing.sha256()
-                        .newHasher()
-                        .putInt(context.ownIndex())
-                        .putInt(gatewayIndex)
-                        .hash()
-                        .asBytes());
-        ClientIdentity identity =
-                new ClientIdentity(ClientRole.GATEWAY, context.ownIndex(), Bytes.wrap(key.getPublicKey()));
-        List<Envelope> pair = List.of(
-                Envelope.signRegistration(signingContext, member.memberKey(), EntryKind.ENROLMENT, identity),
-                Envelope.sign(
-                        signingContext,
-                        key,
-                        EntryKind.INSTRUCTION,
-                        false,
-                        identity.computeId(),
-                        0,
-                        List.of(Bytes.EMPTY)));
-        pair.forEach(envelope -> member.envelopeListener().accept(identity, envelope));
-        return pair;
     }
 }

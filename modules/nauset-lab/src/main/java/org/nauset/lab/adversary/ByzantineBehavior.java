@@ -31,7 +31,12 @@ interface ByzantineBehavior {
         return wallMillis;
     }
 
-    /** Unlike the other methods, this one also runs while the fault is inactive. */
+    /** Returns what the own core gets in place of message. It also runs while the fault is inactive. */
+    default VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        return message;
+    }
+
+    /** It also runs while the fault is inactive. */
     default void observeBlock(CertifiedBlock block) {}
 
     /** Returns the monotonic milliseconds by which to call it again. */

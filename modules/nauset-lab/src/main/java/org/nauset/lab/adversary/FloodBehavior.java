@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
+import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.block.Checkpoint;
@@ -44,6 +47,19 @@ final class FloodBehavior implements ByzantineBehavior {
     @Override
     public void observeMessage(int peer, VerifiedMessage message) {
         pool.observeMessage(message);
+    }
+
+    /** The core would take a peer's report of an invented unit for a sign of a stale disk, and stop signing. */
+    @Override
+    public VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        if (message.getMessage() instanceof RecoveryReply reply
+                && reply.requesterHeader() != null
+                && reply.requesterHeader().getHeader().round() >= FAR_FUTURE_ROUNDS) {
+            PeerMessage rewritten = new RecoveryReply(reply.nonce(), reply.senderHeader(), null, reply.claim());
+            return new MessageVerifier(context.cluster())
+                    .verifyFrame(new EpochFrame(message.getEpoch(), rewritten.encode()).encode());
+        }
+        return message;
     }
 
     @Override

@@ -64,7 +64,7 @@ public final class MergeCommand implements Callable<Integer> {
         int uncheckedGatewayCount = new HistoryChecker(
                         scenario.gatewayCount(),
                         honestValidators,
-                        scenario.findValidators(FaultAction.ALTERNATE_ENROLMENTS),
+                        scenario.findValidators(FaultAction::enrolsGateways),
                         hasRetention)
                 .checkHistory(history, hasFinalQuorum, violationLog);
         checkReaders(scenario, history.readers(), violationLog);

@@ -59,6 +59,11 @@ final class LyingExtensions extends FaultExtensions {
     }
 
     @Override
+    public VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        return adversary.rewriteMessage(message);
+    }
+
+    @Override
     public void observeMessage(int peerIndex, VerifiedMessage message) {
         adversary.observeMessage(peerIndex, message);
     }

@@ -35,6 +35,8 @@ public enum FaultAction {
     FORGED_COPIES(Category.LYING),
     UNORDERED_COPIES(Category.LYING),
     ALTERNATE_ENROLMENTS(Category.LYING),
+    FLOOD_INSTRUCTIONS(Category.LYING),
+    FLOOD_ENROLMENTS(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */
@@ -57,6 +59,15 @@ public enum FaultAction {
 
     public boolean isLying() {
         return category == Category.LYING;
+    }
+
+    public boolean floodsSignatures() {
+        return this == FLOOD_INSTRUCTIONS || this == FLOOD_ENROLMENTS;
+    }
+
+    /** Returns whether the liar enrols gateways that the genesis does not list. */
+    public boolean enrolsGateways() {
+        return this == ALTERNATE_ENROLMENTS || floodsSignatures();
     }
 
     /** Returns whether the validator has no process while the fault is active. */

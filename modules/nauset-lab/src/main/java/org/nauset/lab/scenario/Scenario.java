@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -153,10 +154,10 @@ public record Scenario(
                 .toList();
     }
 
-    /** Returns the validators that any fault with {@code action} lists. */
-    public Set<Integer> findValidators(FaultAction action) {
+    /** Returns the validators that any fault with a selected action lists. */
+    public Set<Integer> findValidators(Predicate<FaultAction> actionFilter) {
         return faults.stream()
-                .filter(fault -> fault.action() == action)
+                .filter(fault -> actionFilter.test(fault.action()))
                 .flatMap(fault -> fault.validators().stream())
                 .collect(Collectors.toSet());
     }

@@ -31,6 +31,11 @@ record TimedCoreDecorator(CoreDecorator decorator, int committeeIndex, LatencyHi
     }
 
     @Override
+    public VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        return decorator.rewriteMessage(message);
+    }
+
+    @Override
     public void observeMessage(int peerIndex, VerifiedMessage message) {
         decorator.observeMessage(peerIndex, message);
     }

@@ -89,6 +89,11 @@ final class ProcessDecorator implements CoreDecorator {
     }
 
     @Override
+    public VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        return adversary == null ? message : adversary.rewriteMessage(message);
+    }
+
+    @Override
     public void observeMessage(int peerIndex, VerifiedMessage message) {
         if (adversary == null) {
             return;

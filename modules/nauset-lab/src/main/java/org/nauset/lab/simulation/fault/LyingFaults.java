@@ -16,8 +16,10 @@ import org.nauset.lab.simulation.network.SimulatedNetwork;
 
 /** Chooses the lying validators of a run and what they do. */
 final class LyingFaults {
-    private static final List<FaultAction> ACTIONS =
-            Arrays.stream(FaultAction.values()).filter(FaultAction::isLying).toList();
+    /** A flood of signatures costs only CPU time, which seeded runs do not model. */
+    private static final List<FaultAction> ACTIONS = Arrays.stream(FaultAction.values())
+            .filter(action -> action.isLying() && !action.floodsSignatures())
+            .toList();
 
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
 

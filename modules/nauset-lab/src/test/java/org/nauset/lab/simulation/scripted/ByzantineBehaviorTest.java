@@ -2,12 +2,16 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.block.Entry;
@@ -84,6 +88,36 @@ class ByzantineBehaviorTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"FLOOD_INSTRUCTIONS, INSTRUCTION, 1", "FLOOD_ENROLMENTS, ENROLMENT, 64"})
+    void signatureFloodFillsItsUnitsAndAddsOnlyEnrolments(FaultAction action, EntryKind kind, int expectedEntryCount) {
+        ScriptedCluster cluster = startCluster(action);
+
+        assertThat(readEntries(cluster, 10))
+                .extracting(Entry::kind)
+                .hasSize(expectedEntryCount)
+                .containsOnly(EntryKind.ENROLMENT);
+        List<Envelope> envelopes = parseEnvelopes(cluster, Iterables.getLast(liarUnits.values()));
+        assertThat(envelopes).hasSize(cluster.keys.getGenesis().parameters().maxUnitEnvelopes());
+        assertThat(envelopes.getLast().getKind()).isEqualTo(kind);
+    }
+
+    /** After a pause, a validator asks its peers for the newest unit that they have from it. */
+    @Test
+    void flooderKeepsSigningAfterPeersReportItsInventedUnit() {
+        ScriptedCluster cluster = startCluster(FaultAction.FLOOD);
+        cluster.runFor(1000);
+        cluster.limitRounds(cluster.getStatus(0).quorumRound() + 2);
+        cluster.runFor(20_000);
+        long pausedRound = cluster.getStatus(LIAR).lastSignedRound();
+
+        cluster.resumeRounds();
+        cluster.runFor(2000);
+
+        assertThat(cluster.getStatus(LIAR).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+        assertThat(cluster.getStatus(LIAR).lastSignedRound()).isBetween(pausedRound + 10, pausedRound + 100);
+    }
+
     @Test
     void silentRelayGivesAPeerNoUnitThatItLacks() {
         ScriptedCluster cluster = startCluster(FaultAction.SILENT_RELAY);
@@ -118,12 +152,15 @@ class ByzantineBehaviorTest {
         return cluster;
     }
 
+    private static List<Envelope> parseEnvelopes(ScriptedCluster cluster, Unit unit) {
+        return UnitPayload.parseEnvelopes(
+                unit.payload(), cluster.keys.getGenesis().parameters(), Committee.NEWEST_PROTOCOL_VERSION);
+    }
+
     /** Returns the scripted gateway's envelopes in the units that the liar has sent. */
     private List<Envelope> listLiarEnvelopes(ScriptedCluster cluster) {
         return liarUnits.values().stream()
-                .flatMap(unit -> UnitPayload.parseEnvelopes(
-                        unit.payload(), cluster.keys.getGenesis().parameters(), Committee.NEWEST_PROTOCOL_VERSION)
-                        .stream())
+                .flatMap(unit -> parseEnvelopes(cluster, unit).stream())
                 .filter(envelope ->
                         envelope.getClientId().equals(cluster.getGateway().computeId()))
                 .toList();

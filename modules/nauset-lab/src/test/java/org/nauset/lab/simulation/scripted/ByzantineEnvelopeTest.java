@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +20,10 @@ import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -78,7 +82,41 @@ class ByzantineEnvelopeTest {
                 .containsExactly(1L);
     }
 
-    /** Shows that the attestations in the test above are counted, and that f is the exact limit. */
+    /** Every signature is by the wrong key. Only the first two envelopes can add no entry whatever their signature. */
+    @Test
+    void obsoleteEnvelopesAreNotCheckedAndForgeriesBesideThemAre() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
+        cluster.submitEnvelope(0, cluster.signInstructions(0, "final"));
+        cluster.waitForIdenticalBlocks(10);
+        long earlierCheckCount = cluster.getStatus(1).verifiedSignatureCount();
+        SigningContext context = cluster.getSigningContext();
+        SigningKey wrongKey = cluster.keys.validatorKeys().get(3).validatorKey();
+        ClientIdentity gateway = cluster.getGateway();
+        IntFunction<Envelope> instructionFactory = count -> Envelope.sign(
+                context,
+                wrongKey,
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                gateway.computeId(),
+                0,
+                Collections.nCopies(count, Bytes.EMPTY));
+        List<Envelope> envelopes = List.of(
+                instructionFactory.apply(1),
+                Envelope.signRegistration(context, wrongKey, EntryKind.ENROLMENT, gateway),
+                instructionFactory.apply(2),
+                Envelope.signRegistration(context, wrongKey, EntryKind.REVOCATION, gateway));
+        UnitMessage unit = cluster.getByzantinePeer(3).signUnit(cluster.pauseRounds(), UnitPayload.encode(envelopes));
+        linkUnit(cluster, unit);
+        cluster.resumeRounds();
+
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
+
+        assertThat(ScriptedCluster.findOrderingHeight(blocks, unit)).isPositive();
+        assertThat(ScriptedCluster.listEntries(blocks)).hasSize(1);
+        assertThat(cluster.getStatus(1).verifiedSignatureCount()).isEqualTo(earlierCheckCount + 2);
+    }
+
+    /** Shows that the attestations in the test of a bad signature are counted, and that f is the exact limit. */
     @Test
     void oneFalseAttestationBeyondTheFaultBoundIsBelieved() {
         ScriptedCluster cluster = createClusterWithTwoLiars();

@@ -6,6 +6,7 @@ import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -57,9 +58,8 @@ class FinalityLatencyTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseUnderAFloodOfEmptyInstructions() {
-        ScriptedCluster cluster = startFloodedCluster(INSTRUCTION_CHECK_MICROS);
+        ScriptedCluster cluster = startFloodedCluster(INSTRUCTION_CHECK_MICROS, FaultAction.FLOOD);
         supplyFlooders(cluster, _ -> cluster.signInstructions(nextSequence++, ""));
 
         submitLoad(cluster, 5000);
@@ -68,10 +68,22 @@ class FinalityLatencyTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseUnderAFloodOfRepeatedEnrolments() {
-        ScriptedCluster cluster = startFloodedCluster(ENROLMENT_CHECK_MICROS);
+        ScriptedCluster cluster = startFloodedCluster(ENROLMENT_CHECK_MICROS, FaultAction.FLOOD);
         supplyFlooders(cluster, index -> signEnrolment(cluster, index % VALIDATOR_COUNT));
+
+        submitLoad(cluster, 5000);
+
+        assertPromisedLatency(cluster);
+    }
+
+    /** These instructions never become final, and the flooders' invented attestations displace their real ones. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void meetsTheLatencyPromiseUnderAFloodOfInstructionsThatNoLiarAttests() {
+        ScriptedCluster cluster =
+                startFloodedCluster(INSTRUCTION_CHECK_MICROS, FaultAction.FLOOD_INSTRUCTIONS, FaultAction.FLOOD);
+        cluster.runFor(3000);
 
         submitLoad(cluster, 5000);
 
@@ -112,10 +124,13 @@ class FinalityLatencyTest {
                 .isLessThanOrEqualTo(PROMISED_P99_MILLIS);
     }
 
-    private static ScriptedCluster startFloodedCluster(int checkMicros) {
+    private static ScriptedCluster startFloodedCluster(int checkMicros, FaultAction... actions) {
         List<Integer> flooderIndexes = IntStream.range(0, FAULT_BOUND).boxed().toList();
         return startCluster(
-                checkMicros, List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD, flooderIndexes, 2)));
+                checkMicros,
+                Stream.of(actions)
+                        .map(action -> Fault.createLie(0, Fault.NO_END_SECONDS, action, flooderIndexes, 2))
+                        .toList());
     }
 
     private static ScriptedCluster startCluster(int checkMicros, List<Fault> lies) {

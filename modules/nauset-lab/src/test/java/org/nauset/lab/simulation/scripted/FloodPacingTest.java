@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.scenario.Fault;
@@ -26,9 +27,11 @@ class FloodPacingTest {
             script.validatorCount = FLOODER_COUNT + HONEST_INDEXES.size();
             script.timing = createTiming(SIGNATURE_MICROS);
             script.timingsByValidator = timingsByValidator;
-            script.lies = List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD, List.of(0, 1, 2), 2));
+            // Repeats of final instructions need no check, so the flooders sign their own.
+            script.lies = Stream.of(FaultAction.FLOOD_INSTRUCTIONS, FaultAction.FLOOD)
+                    .map(action -> Fault.createLie(0, Fault.NO_END_SECONDS, action, List.of(0, 1, 2), 2))
+                    .toList();
         });
-        // The flooders repeat these envelopes.
         IntStream.range(0, 600)
                 .forEach(sequence -> cluster.submitEnvelope(FLOODER_COUNT, cluster.signInstructions(sequence, "")));
         return cluster;

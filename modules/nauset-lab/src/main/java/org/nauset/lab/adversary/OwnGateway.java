@@ -1,0 +1,53 @@
+package org.nauset.lab.adversary;
+
+import com.google.common.hash.Hashing;
+import java.util.List;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ClientRole;
+
+/** A gateway of a liar's member. Its key depends only on the indexes, so restarts stay within the same number of IDs. */
+final class OwnGateway {
+    private final SigningContext signingContext;
+    private final MemberAccess member;
+    private final SigningKey key;
+    private final ClientIdentity identity;
+
+    OwnGateway(AdversaryContext context, MemberAccess member, int gatewayIndex) {
+        this.member = member;
+        signingContext = context.cluster().getSigningContext();
+        key = member.keyFactory()
+                .apply(Hashing.sha256()
+                        .newHasher()
+                        .putInt(context.ownIndex())
+                        .putInt(gatewayIndex)
+                        .hash()
+                        .asBytes());
+        identity = new ClientIdentity(ClientRole.GATEWAY, context.ownIndex(), Bytes.wrap(key.getPublicKey()));
+    }
+
+    Envelope signEnrolment() {
+        return reportEnvelope(
+                Envelope.signRegistration(signingContext, member.memberKey(), EntryKind.ENROLMENT, identity));
+    }
+
+    Envelope signEmptyInstruction(long sequence) {
+        return reportEnvelope(Envelope.sign(
+                signingContext,
+                key,
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                identity.computeId(),
+                sequence,
+                List.of(Bytes.EMPTY)));
+    }
+
+    private Envelope reportEnvelope(Envelope envelope) {
+        member.envelopeListener().accept(identity, envelope);
+        return envelope;
+    }
+}

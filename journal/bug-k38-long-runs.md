@@ -1,0 +1,21 @@
+# Memory had no run longer than 12 minutes (K38, partly open)
+
+**Found by** the model that compiled the known bugs from the journal.
+
+**Run.** `scenarios/one-machine/one-hour.json` on commit `c6661d9`: four validators, 500 gateways and 2,000 instructions/s. All processes shared two
+cores with other work, and each validator used 0.25 cores. So the cluster was overloaded for most of the first 50 minutes.
+
+| Figure | Result |
+|---|---|
+| Offered, final, refused, without an outcome | 7,198,869; 5,443,994; 1,754,875; 0 |
+| Violations of the history check | 0 |
+| p50, p99 and maximum latency | 2.9 s, 241 s and 507 s ([K15](bug-k15-overload-refusal.md)) |
+| Validator 0's largest heap after a collection, by minutes 10, 20, 30, 40 and 50 | 132, 232, 376, 466 and 577 MB |
+| The largest of all validators | 675 MB |
+| Validators 0 and 1 after a forced full collection in minute 59 (`jcmd GC.class_histogram`) | 110 MB of objects each, and 121 MB of the collector's filler |
+| Validator 0's retained units then, at round 47,124 | 385 |
+
+**Result.** The steady growth was garbage in the old generation, and the heap stayed below the 1 GiB of the promise check. One measurement of the live heap
+cannot exclude a slow leak: it had one `BlockRow` per block of the run (1.9 MB), and 4,550 TLS engines for 326 connections, which were not traced.
+
+**Not done.** The run has about 190,000 units, not millions. The 10-minute restart was not repeated with it.

@@ -1,4 +1,4 @@
-# Overload is refused late, and also within a member's share (K15, open)
+# Overload is refused late, and also within a member's share (K15, partly open)
 
 **Found by** the models that measured [16 validators on one machine](one-machine-runs.md#independent-gateways) and [a sudden overload](overload-onset.md).
 
@@ -11,14 +11,35 @@ the drain. In simulated time:
 | Gateway model, the load jumps to three times the capacity: p99 of the accepted instructions in the worst window | **10,910 ms** | 3,000 ms |
 | The same: refusals of members within their share | **326** | 0 |
 
-The worst member within its share had a p99 of 3,440 ms. With receipts every 100 ms, the first case meets its limit. In the model every accepted instruction gets its outcome, so the collapse itself is
-not reproduced, and whether the product or the load generator caused it is still unknown.
+The worst member within its share had a p99 of 3,440 ms. With receipts every 100 ms, the first case meets its limit.
 
-**Cause.** Without a surge of its own or full blocks, `InFlightLimit` counts a gap between receipts as 0.5 s, because it cannot tell slow validators
-from a failover. In a sudden overload, what gateways accept before their first refusal must drain. The refusals within the share were not traced.
+**Cause.** Without a surge of its own or full blocks, `InFlightLimit` counted a gap between receipts as 0.5 s, as if it were a failover.
+Every slow block also renewed the allowance for disruptions. In a sudden overload, what gateways accept before their first refusal must drain.
+The refusals within the share were not traced.
 
-**Not fixed.** Validators would have to report a shortage of CPU, so that gateways can tell it from a failover.
+**Fix** of the first row. A gap counts for as long as the previous one, so repeated gaps count fully, up to 2 s each, and a single one does not. The allowance for
+disruptions ends after 4 s of such time with a backlog above 3 s of receipts.
 
-**Test.** `SlowClusterRefusalTest.refusesInTimeWhenReceiptsArriveEveryTwoSeconds`,
-`LatencyPromiseTest.meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload` and
-`LatencyPromiseTest.refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity` are expected to fail.
+**Test.** `SlowClusterRefusalTest.refusesInTimeWhenReceiptsArriveEveryTwoSeconds` failed without the fix. The fix has not run on real processes.
+
+**Cost.** A gateway in several consecutive pauses refuses sooner.
+
+## Still open
+
+The other two rows are unchanged, so `LatencyPromiseTest.meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload` and
+`...refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity` are expected to fail.
+
+A smaller collapse, in [the one-hour run](bug-k38-long-runs.md), was in the product's client path, not in the load generator or in ordering:
+
+| Part | Evidence |
+|---|---|
+| Load generator | It was at most 398 ms behind its schedule. |
+| Ordering | The summary's `longest_gap_ms` was 817. |
+| Client path | Accepted instructions waited up to 507 s. Of about 36,000 warnings of waiting gateways, 11,270 name a handshake timeout and 2,088 `OVERLOADED`. |
+
+By reading: a late gateway closes a link whose status call is 1 s overdue, every 2 s, if it has a link to every validator, and otherwise replaces one.
+A slow validator thus gets new handshakes in place of working connections, and they time out in its queue. The run at 40,000/s was not repeated.
+
+**Failed attempt.** Three changes together: doubling the interval between replacements from the fifth, ending periods without receipts during a surge,
+and counting gaps fully above the usual rate. The model then refused 402 instructions within the share, where `GatewayRoutingTest` allows 340. They were not
+measured separately. The next step is the first alone, with a status timeout that grows while new connections are as slow as the old ones.

@@ -12,5 +12,5 @@ apply.
 
 **Test.** `InFlightLimitTest.refusesASurgeWhoseReceiptsComeInRareBursts`, which failed without the fix.
 
-**Cost.** A gateway that doubles its rate during a failover may be refused sooner. A gateway at its usual rate in a cluster that
-others overload still refuses late.
+**Cost.** A gateway that doubles its rate during a failover may be refused sooner. [K15](bug-k15-overload-refusal.md) covers a gateway
+at its usual rate.

@@ -18,6 +18,8 @@ final class InFlightLimit {
     private static final int OVERLOAD_SCORE = 8;
     /** At least two periods with receipts are needed, so the end of a gap in the receipts is never enough. */
     private static final int MAX_SCORE_STEP = OVERLOAD_SCORE / 2;
+    /** Slow blocks and gaps count as a disruption again and again, but explain a backlog for only this many periods. */
+    private static final int MAX_RECOVERY_PERIOD_COUNT = 8;
     /** Until a confirmed overload has lasted, the backlog may exceed its limit by this many full units. */
     private static final int BURST_UNIT_COUNT = 4;
 
@@ -55,6 +57,12 @@ final class InFlightLimit {
     private long periodStartMillis;
     /** The backlog when it became excessive. Receipts come in bursts, so the previous period is no reference. */
     private int referenceCount;
+
+    /** The length of the previous gap between receipts, in periods. */
+    private long lastPeriodCount = 1;
+
+    /** For how many periods the backlog has exceeded the last 3 s of receipts. */
+    private long excessPeriodCount;
 
     private long periodStartRefusedCount;
     private boolean wasIdle = true;
@@ -103,28 +111,34 @@ final class InFlightLimit {
                                 + 4L * SMALL_COUNT;
         boolean isSurge = detectSurge(inFlightCount, nowMillis);
         // A surge makes blocks slow and irregular, which is then no disruption.
-        boolean isRecovering = !isSurge && (nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis));
-        boolean isExcessive =
-                !wasIdle && (isRecovering ? isAboveUsualRate : inFlightCount > receiptCount + SMALL_COUNT);
+        boolean isRecovering = !isSurge
+                && excessPeriodCount < MAX_RECOVERY_PERIOD_COUNT
+                && (nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis));
+        boolean exceedsRecentReceipts = !wasIdle && inFlightCount > receiptCount + SMALL_COUNT;
+        boolean isExcessive = isRecovering ? !wasIdle && isAboveUsualRate : exceedsRecentReceipts;
         boolean isRefused = congestion.isRefused(nowMillis) && router.hasBacklog(nowMillis);
         boolean isConfirmed = isExcessive && congestion.isCongested(nowMillis) && router.hasBacklog(nowMillis);
         // A period ends only with progress, so a pause of the cluster counts for nothing.
         long periodCount = (progressMillis - periodStartMillis) / PERIOD_MILLIS;
         if (periodCount > 0) {
             boolean hasRefused = refusedCount > periodStartRefusedCount;
+            // A single gap in the receipts may be a failover, so it counts only as much as the one before it.
+            boolean isGapOverload = congestion.isClusterFull() || isSurge;
+            long increase =
+                    Math.min(Math.min(periodCount, MAX_SCORE_STEP), isGapOverload ? periodCount : lastPeriodCount);
+            excessPeriodCount = exceedsRecentReceipts ? excessPeriodCount + increase : 0;
             long step = -periodCount;
             if (isExcessive
                     ? hasRefused || inFlightCount >= referenceCount
                     : hasRefused && overloadScore >= OVERLOAD_SCORE) {
-                // In a full cluster or a surge, periods without a receipt are part of the overload; otherwise, of a
-                // failover.
-                step = Math.min(periodCount, congestion.isClusterFull() || isSurge ? MAX_SCORE_STEP : 1);
+                step = increase;
             }
             if (overloadScore == 0) {
                 referenceCount = inFlightCount;
             }
             overloadScore = (int) Math.max(0, Math.min(2 * OVERLOAD_SCORE, overloadScore + step));
             periodStartMillis = progressMillis;
+            lastPeriodCount = periodCount;
             periodStartRefusedCount = refusedCount;
         }
         if (isRefused && isAboveUsualRate) {

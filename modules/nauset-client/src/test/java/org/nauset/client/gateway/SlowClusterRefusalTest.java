@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.StalledClusterPorts;
 import org.nauset.client.internal.routing.Router;
 
@@ -29,7 +28,6 @@ class SlowClusterRefusalTest {
 
     /** The gateway decides only when receipts arrive, so the limit includes one more block. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesInTimeWhenReceiptsArriveEveryTwoSeconds() {
         assertThat(measureRefusalDelayMillis(2000)).isLessThanOrEqualTo(REFUSAL_DELAY_MILLIS + 2000);
     }

@@ -176,6 +176,7 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         if order["source_index"] in select_expected_validators(scenario):
             check_receipts(shards, name, order, violations)
     muted_validators, heap_bytes = check_samples(scenario, samples_by_validator, violations)
+    quorum_seconds = timing.select_quorum_seconds(scenario, shards, samples_by_validator)
     return {
         "submission_count": sum(shard["submission_count"] for shard in shards.values()),
         "receipt_count": sum(gateway["count"] for shard in shards.values() for gateway in shard["gateways"].values()),
@@ -185,9 +186,9 @@ def compare_records(scenario, records, samples_by_validator, checks_latency):
         "block_count": check_blocks(records, violations),
         "rehashed_entry_count": sum(order["whole_entry_count"] for order in orders.values()),
         "signature_count": check_signatures(records, violations),
-        **timing.check_latency(scenario, shards, checks_latency, violations),
-        "max_reader_lag_ms": timing.check_reader_lag(scenario, shards, readers, checks_latency, violations),
-        **timing.check_block_time(scenario, shards, checks_latency, violations),
+        **timing.check_latency(scenario, shards, quorum_seconds, checks_latency, violations),
+        "max_reader_lag_ms": timing.check_reader_lag(scenario, shards, readers, quorum_seconds, checks_latency, violations),
+        **timing.check_block_time(scenario, shards, quorum_seconds, checks_latency, violations),
         "max_rejoin_ms": timing.check_rejoin_times(scenario, shards, samples_by_validator, checks_latency, violations),
         "muted_validators": muted_validators,
         "max_heap_bytes": heap_bytes,

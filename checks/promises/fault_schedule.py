@@ -14,6 +14,8 @@ LYING_ACTIONS = {
 DISK_LOSS_ACTIONS = {"disk_wipe", "disk_rollback"}
 STOPPING_ACTIONS = DISK_LOSS_ACTIONS | {"kill", "pause", "power_loss"}
 OUTAGE_ACTIONS = STOPPING_ACTIONS | {"disk_full", "partition", "one_way_partition"}
+# A validator is connected as soon as one of these ends.
+DISCONNECTING_ACTIONS = {"pause", "partition", "one_way_partition"}
 # A restarted validator has this long to vote again.
 REJOIN_SECONDS = 10
 
@@ -57,8 +59,25 @@ def select_skewed_validators(scenario, from_seconds, until_seconds):
     )
 
 
+def get_fault_bound(scenario: dict) -> int:
+    return (scenario["validator_count"] - 1) // 3
+
+
 def has_quorum(scenario, seconds):
-    return len(select_impaired_validators(scenario, seconds)) <= (scenario["validator_count"] - 1) // 3
+    return len(select_impaired_validators(scenario, seconds)) <= get_fault_bound(scenario)
+
+
+def has_connected_quorum(scenario: dict, seconds: float, voting_seconds: dict[int, list[float]]) -> bool:
+    """Unlike has_quorum, counts a validator from its reconnection, or from the first of its voting_seconds after a restart."""
+    impaired = select_validators(scenario, LYING_ACTIONS)
+    for fault in scenario.get("faults", []):
+        end_seconds = get_end_seconds(fault)
+        rejoin_seconds = 0 if fault["action"] in DISCONNECTING_ACTIONS else REJOIN_SECONDS
+        if fault["action"] in OUTAGE_ACTIONS and fault["at_seconds"] <= seconds <= end_seconds + rejoin_seconds:
+            for validator_index in fault.get("validators", []):
+                if not any(end_seconds < vote_seconds <= seconds for vote_seconds in voting_seconds.get(validator_index, [])):
+                    impaired.add(validator_index)
+    return len(impaired) <= get_fault_bound(scenario)
 
 
 def has_correct_clock_majority(scenario):

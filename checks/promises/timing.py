@@ -26,13 +26,23 @@ def compute_p99_millis(counts_by_millis):
     return None
 
 
-def select_quorum_seconds(scenario):
+def convert_to_fault_seconds(scenario: dict, shards: dict, unix_millis: int) -> float:
+    origin_millis = max((shard["origin_unix_millis"] for shard in shards.values()), default=0)
+    return (unix_millis - origin_millis) / 1000 - scenario["load"].get("warmup_seconds", 0)
+
+
+def select_quorum_seconds(scenario, shards, samples_by_validator):
     """Returns the seconds after warm-up that a quorum outlasts by the latency limit, from the start of the warm-up."""
     load = scenario["load"]
+    voting_seconds = {
+        validator_index: [convert_to_fault_seconds(scenario, shards, int(row["unix_millis"])) for row in filter(is_voting, rows)]
+        for validator_index, rows in samples_by_validator.items()
+        if validator_index in schedule.select_expected_validators(scenario)
+    }
     return [
         seconds + load.get("warmup_seconds", 0)
         for seconds in range(math.ceil(load["duration_seconds"]))
-        if all(schedule.has_quorum(scenario, seconds + i) for i in range(2 + MAX_P99_MILLIS // 1000))
+        if all(schedule.has_connected_quorum(scenario, seconds + i, voting_seconds) for i in range(2 + MAX_P99_MILLIS // 1000))
     ]
 
 
@@ -66,9 +76,8 @@ def sum_member_counts(shards, field_name, selected_seconds):
     return totals
 
 
-def check_latency(scenario, shards, checks_latency, violations):
+def check_latency(scenario, shards, quorum_seconds, checks_latency, violations):
     """Returns the figures of the seconds with a quorum. A refusal in them counts as later than the limit."""
-    quorum_seconds = select_quorum_seconds(scenario)
     counts, refusal_count = sum_latencies(shards, quorum_seconds)
     windows = {
         first_seconds: sum_latencies(shards, quorum_seconds[index : index + WINDOW_SECONDS])
@@ -93,10 +102,9 @@ def check_latency(scenario, shards, checks_latency, violations):
     }
 
 
-def check_reader_lag(scenario, shards, readers, checks_latency, violations):
+def check_reader_lag(scenario, shards, readers, quorum_seconds, checks_latency, violations):
     """Returns the longest time from a block's first receipt to its arrival at a reader that is not late."""
     reader_count = scenario.get("reader_count", 0)
-    quorum_seconds = set(select_quorum_seconds(scenario))
     lags = [
         (reader["arrival_millis"].get(height, reader["stop_millis"]) - receipt_millis, name, height)
         for name, reader in readers.items()
@@ -114,12 +122,12 @@ def check_reader_lag(scenario, shards, readers, checks_latency, violations):
     return lag_millis
 
 
-def check_block_time(scenario, shards, checks_latency, violations):
+def check_block_time(scenario, shards, quorum_seconds, checks_latency, violations):
     """Compares receipts' timestamps with the gateways' clocks. Returns the largest errors, also of exempt receipts."""
     postdated_millis = max((shard["postdated_millis"] for shard in shards.values()), default=0)
     backdated = [(millis, int(seconds)) for shard in shards.values() for seconds, millis in shard["backdated_millis"].items()]
     has_copiers = bool(schedule.select_validators(scenario, COPYING_ACTIONS))
-    stall_free_seconds = select_quorum_seconds(scenario) if checks_latency else []
+    stall_free_seconds = quorum_seconds if checks_latency else []
     if schedule.has_correct_clock_majority(scenario):
         if postdated_millis > MAX_TIMESTAMP_ERROR_MILLIS:
             violations.add_violation("block_time", f"a receipt is dated {postdated_millis} ms after its arrival")
@@ -155,7 +163,6 @@ def check_restart(scenario, validator_index, start_seconds, rejoin_millis, viola
 
 def check_rejoin_times(scenario, shards, samples_by_validator, checks_latency, violations):
     """Returns the longest time from a restart of an honest validator to its first sample that shows a vote."""
-    origin_millis = max((shard["origin_unix_millis"] for shard in shards.values()), default=0)
     all_rejoin_millis = []
     for validator_index in sorted(schedule.select_expected_validators(scenario)):
         samples = samples_by_validator.get(validator_index, [])
@@ -163,7 +170,7 @@ def check_rejoin_times(scenario, shards, samples_by_validator, checks_latency, v
         for rows in processes[1:]:
             start_millis = int(rows[0]["start_unix_millis"])
             all_rejoin_millis.append(int(next(filter(is_voting, rows), rows[-1])["unix_millis"]) - start_millis)
-            start_seconds = (start_millis - origin_millis) / 1000 - scenario["load"].get("warmup_seconds", 0)
+            start_seconds = convert_to_fault_seconds(scenario, shards, start_millis)
             if checks_latency:
                 check_restart(scenario, validator_index, start_seconds, all_rejoin_millis[-1], violations)
     return max(all_rejoin_millis, default=None)

@@ -15,6 +15,8 @@ it had signed before its start.
 **Test.** `AccessControlTest.restartedValidatorDeniesNoEntryUntilItHasDecidedItsEarlierRounds`, which failed without the fix.
 
 **Cost.** After a crash of all validators, those answers wait for a few more rounds. Validators of earlier releases lack the rule.
-By reasoning, one case remains: beside f liars, a signer whose own units were behind that block crashes and restarts, while
-another honest validator keeps running, has not decided the block for all that time, and still counts as current, which lasts 5 s.
-Closing it would make every status call wait for about four rounds.
+
+**Second cause.** By reasoning, a quorum could still omit an entry: f liars, a signer whose own units were behind that block and that has restarted, and
+honest validators that lag but count as current for 5 s. The history check therefore relies on no status any more, but on a freshness proof.
+`GatewayHistoryTest.reportsAnEarlierEqualPaymentAsAConflictAlthoughAQuorumOmitsIt` shows it. A discovery that such a quorum misleads gives a start
+that is too low, and so `CONFLICT`.

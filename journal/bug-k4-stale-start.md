@@ -7,27 +7,21 @@
 **Cause.** The gateway believed its first validator's status, and a receipt counted as its own if the number and the payload
 matched.
 
-**Fix.** Before it signs the first payload under a number that it has assigned, `HistoryCheck` asks a quorum for the key's entry
-count. It takes the (f + 1)-th highest report, which an honest validator has reached, and accepts it once a quorum has reported no
-more. That quorum includes an honest signer of every earlier checkpoint. Validators are polled until they agree, and a reply waits
-for the proof of any later epoch. A receipt below the result gives `CONFLICT`. Errors, timeouts and stale validators count for
-nothing.
+**Fix.** Before it signs the first payload under a number that it has assigned, `HistoryCheck` sends a random nonce to one validator, which puts it
+into a unit and returns a chain of hashes to that unit's certified block. No liar can produce that chain for an older block. A receipt at or below
+that height gives `CONFLICT`. Every release skips the nonce's frame, so blocks and the peer protocol are unchanged. A validator of an earlier
+release lacks the call; before protocol version 3, the gateway then uses `EndPositionQuery`, which needs a quorum.
 
-**Rejected or failed.** f + 1 validators are too few, because the honest one may lag. The highest report cannot be used
+**Rejected or failed.** f + 1 statuses are too few, because the honest one may lag. The highest report cannot be used
 unverified: a liar would turn a new payment into `CONFLICT`. Comparing block time with the gateway's clock would make safety
-depend on that clock. A tagged cancellation as a nonce needs no handshake, but uses a sequence number that the application's
-journal does not know. Checking at every `open` would also charge applications that never need it. Asking all validators after a
-fixed second gave a p99 of at least 30 s and 62,530 refusals; the check now asks the rest only once at most f are silent.
+depend on that clock. A tagged cancellation as a nonce uses a sequence number that the application's journal does not know. Checking at every
+`open` would also charge applications that never need it. The first fix asked a quorum for the key's entry count. It
+[could miss an entry](bug-history-check-after-crash.md), and [overloaded a mass start](bug-history-check-mass-start.md). Asking each
+link once failed seed 391, in which the end of an epoch discarded the only honest link's unit.
 
 **Test.** `GatewayHistoryTest.reportsEarlierEqualPaymentsAsConflictsWithFFaultyValidators` and
-`signsNothingWhileOnlyLiarsAndLaggingValidatorsDenyTheHistory`; both failed without the fix.
+`signsNothingWhileOnlyLiarsAndLaggingValidatorsDenyTheHistory`; both failed without a check. `FreshnessProofsTest`, `FreshnessTest` and `NonceOrderingTest`
+cover forgeries, earlier releases and the validator.
 
-**Cost.** A quorum of TLS handshakes at a gateway's first `submit(payload)`, and 0.5 to 1 s more if one of them is silent. In the
-model of 9,000 gateways and 64 validators that all restart together, the worst window's p99 rose from under 1 s to 18 s, with
-8,570 refusals (at a tenth of the scale); with validators that start too, it is at least 30 s;
-nothing remained unfinished in those two. With validators as slow as cold JVMs, another model's run ended with 81,332 unfinished
-instructions and a window without any receipt, so the checks may not end at all then. That misses the 3 s. The four cases of
-`GatewayRoutingTest` in which all gateways start keep their workload and limits, and are expected to fail; they also run with
-supplied numbers, which need no check, and pass. For the other cases, the model's handshakes are free in the first 15 s of its
-warm-up, or the initial checks would reach into the measured time. In the lab, only the first 256 gateways assign their numbers. A
-first version supplied all numbers in both, which an independent reviewer (a model) found to be weaker than before.
+**Cost.** A new call in the API. A gateway's first `submit(payload)` takes two orderings. While gateways ask, a validator gives up to one of four units to
+nonces, or one of 16 under a backlog, and any enrolled gateway can cause that.

@@ -89,8 +89,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     /**
-     * Submits payload under the next sequence number. The first such instruction waits until a quorum has confirmed where
-     * the gateway's history ends, so that an earlier entry with an equal payload gives CONFLICT.
+     * Submits payload under the next sequence number. The first such instruction waits until a validator has proved a new
+     * block, so that an earlier entry with an equal payload gives CONFLICT.
      *
      * @throws ClientException OVERLOADED at the in-flight limit, MALFORMED if the payload is too large, REVOKED, or
      *     UNAVAILABLE if the gateway is closed
@@ -196,7 +196,7 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Explains a delay: the newest refusal since the last receipt, or else the newest connection failure, which is one validator's
-     * claim; or else that no quorum has confirmed the gateway's history. Null if there is none of these.
+     * claim; or else that no validator has proved a new block. Null if there is none of these.
      */
     public @Nullable ClientException getLastError() {
         return driver.getLastError();

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one gateway on its ports: turns instructions into envelopes for the router, and receipts into outcomes.
  *
- * <p>No payload under a number that the gateway assigns is signed before a {@link HistoryCheck} has ended. After the revocation's
+ * <p>No payload under a number that the gateway assigns is signed before the router's history check has ended. After the revocation's
  * receipt, only the lookups go on, for the instructions that may be final below the receipt stream's start.
  */
 final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
@@ -74,13 +74,9 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private volatile Runnable shutdownHandlerRemoval = () -> {};
     private volatile long nextFlushMillis;
     private volatile RouterStatistics routerStatistics;
-    private volatile @Nullable ClientException historyCheckError;
-
-    /** Non-null from the first number that the gateway assigns until historyEndOrdinal is known. */
-    private @Nullable HistoryCheck historyCheck;
 
     /** The result of the history check, or -1. */
-    private long historyEndOrdinal = -1;
+    private long historyEndHeight = -1;
 
     /** The requests that wait for the history check. */
     private List<Request> heldRequests = new ArrayList<>();
@@ -166,7 +162,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         terminationFuture.complete(reason);
         shutdownHandlerRemoval.run();
         scheduleTask(0, () -> {
-            stopSending();
+            router.close();
             lookups.close();
         });
     }
@@ -187,8 +183,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     /** Thread-safe. */
     @Nullable
     ClientException getLastError() {
-        ClientException error = routerStatistics.lastError();
-        return error != null ? error : historyCheckError;
+        return routerStatistics.lastError();
     }
 
     @Override
@@ -348,8 +343,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             if (instruction.outcome.isDone() || revocation != null) {
                 continue;
             }
-            if (historyEndOrdinal < 0 && !instruction.isSupplied) {
-                historyCheck = historyCheck != null ? historyCheck : new HistoryCheck(ports, this::handleEvent);
+            if (historyEndHeight < 0 && !instruction.isSupplied) {
+                router.startHistoryCheck();
                 heldRequests.add(request);
                 continue;
             }
@@ -435,8 +430,10 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             }
             return;
         }
-        long dueMillis =
-                Math.min(runHistoryCheck(nowMillis), router.runStep(heldRequests.size() + deferredRequests.size()));
+        if (historyEndHeight < 0 && router.getHistoryEndHeight() >= 0) {
+            releaseHeldRequests();
+        }
+        long dueMillis = router.runStep(heldRequests.size() + deferredRequests.size());
         if (sorter != null && nowMillis >= sorter.getDeadlineMillis()) {
             scheduleTask(0, this::flushRequests);
         } else if (sorter != null) {
@@ -445,7 +442,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         routerStatistics = router.createStatistics();
         long waitedMillis = Math.max(
                 hintedOpenSequence < 0 ? nowMillis - startMillis : router.getWaitedMillis(nowMillis),
-                historyCheck == null ? 0 : nowMillis - historyCheck.getStartMillis());
+                router.getHistoryWaitedMillis(nowMillis));
         if (waitedMillis >= REVIEW_INTERVAL_MILLIS && nowMillis - reviewMillis >= REVIEW_INTERVAL_MILLIS) {
             reviewLateInstructions(waitedMillis, nowMillis);
         }
@@ -457,28 +454,14 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         table.signalCapacity();
     }
 
-    /** Returns when to call it again. */
-    private long runHistoryCheck(long nowMillis) {
-        HistoryCheck check = historyCheck;
-        if (check == null) {
-            return Long.MAX_VALUE;
-        }
-        historyEndOrdinal = check.findEndOrdinal();
-        if (historyEndOrdinal < 0) {
-            historyCheckError =
-                    nowMillis - check.getStartMillis() < REVIEW_INTERVAL_MILLIS ? null : check.createWaitError();
-            return check.runStep(nowMillis);
-        }
-        check.close();
-        historyCheck = null;
-        historyCheckError = null;
+    private void releaseHeldRequests() {
+        historyEndHeight = router.getHistoryEndHeight();
         // In a task, because signing ends with a step. Later requests must not overtake these.
         synchronized (this) {
             requests.addAll(0, heldRequests);
         }
         heldRequests = new ArrayList<>();
         scheduleTask(0, this::flushRequests);
-        return Long.MAX_VALUE;
     }
 
     /** The stream never delivers a receipt below its start, which any instruction may have after a wrong GatewayStart. */
@@ -487,12 +470,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         boolean isStalled = waitedMillis >= STALL_REPORT_MILLIS && nowMillis - stallReportMillis >= STALL_REPORT_MILLIS;
         if (isStalled) {
             stallReportMillis = nowMillis;
-            LOGGER.warn(
-                    "gatewayId={} has waited {} ms for a validator: {}{}",
-                    gatewayId,
-                    waitedMillis,
-                    router,
-                    historyCheckError == null ? "" : ", " + historyCheckError.getMessage());
+            LOGGER.warn("gatewayId={} has waited {} ms for a validator: {}", gatewayId, waitedMillis, router);
         }
         if (hintedOpenSequence >= 0) {
             isSampling = true;
@@ -562,14 +540,11 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     /** The next step closes the gateway, unless it has to look up instructions first. */
     private void handleRevocation(Receipt receipt) {
         revocation = receipt;
-        stopSending();
+        router.close();
         deferredRequests.clear();
         lookups.recordRevocation(receipt.leaf().ordinal());
         for (PendingInstruction instruction : table.stopAdding(createRevocationError(receipt))) {
-            // Below historyEndOrdinal, an entry with an assigned number is another process's.
-            boolean mayBeOwn =
-                    instruction.isSupplied || (instruction.isPayloadSigned && historyEndOrdinal < streamOrdinal);
-            if (mayBeOwn && mayPrecedeStream(instruction)) {
+            if ((instruction.isSupplied || instruction.isPayloadSigned) && mayPrecedeStream(instruction)) {
                 lookups.addSequence(instruction.sequence);
             } else {
                 handleUnusedSequence(instruction.sequence);
@@ -582,13 +557,6 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         return new ClientException(
                 ErrorCode.REVOKED,
                 "the gateway was revoked at position=" + revocation.leaf().position());
-    }
-
-    private void stopSending() {
-        router.close();
-        if (historyCheck != null) {
-            historyCheck.close();
-        }
     }
 
     /** @param streamedReceipt the receipt that the router is delivering, or null after a lookup */
@@ -606,7 +574,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     }
 
     private void completeInstruction(PendingInstruction instruction, Receipt receipt) {
-        instruction.outcome.complete(instruction.createOutcome(receipt, historyEndOrdinal));
+        instruction.outcome.complete(instruction.createOutcome(receipt, historyEndHeight));
     }
 
     private void releaseEnvelope(PendingEnvelope pending, @Nullable Receipt streamedReceipt) {

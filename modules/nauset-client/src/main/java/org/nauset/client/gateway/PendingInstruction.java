@@ -52,9 +52,9 @@ final class PendingInstruction {
 
     /**
      * @param receipt the receipt of this sequence number, or of the gateway's revocation
-     * @param historyEndOrdinal the entries below it existed before the gateway signed any number that it has assigned
+     * @param historyEndHeight the blocks up to it existed before the gateway signed any number that it has assigned
      */
-    Outcome createOutcome(Receipt receipt, long historyEndOrdinal) {
+    Outcome createOutcome(Receipt receipt, long historyEndHeight) {
         EntryLeaf leaf = receipt.leaf();
         if (leaf.isExpiry()) {
             // Otherwise another process has signed this number with an earlier deadline.
@@ -67,7 +67,8 @@ final class PendingInstruction {
         }
         // An equal payload under a number that this gateway has assigned, but had not yet signed, is another process's
         // payment.
-        boolean isOwn = (isSupplied || (isPayloadSigned && leaf.ordinal() >= historyEndOrdinal))
+        boolean isOwn = (isSupplied
+                        || (isPayloadSigned && receipt.checkpoint().header().height() > historyEndHeight))
                 && (payload == null || EntryLeaf.computePayloadDigest(payload).equals(leaf.payloadDigest()));
         return new Outcome(isOwn ? Outcome.Status.FINAL : Outcome.Status.CONFLICT, receipt);
     }

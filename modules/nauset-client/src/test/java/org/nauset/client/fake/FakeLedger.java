@@ -2,17 +2,21 @@ package org.nauset.client.fake;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.nauset.protocol.api.FreshnessProofs;
+import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.MerkleTree;
+import org.nauset.protocol.block.NonceTree;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -23,6 +27,9 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FreshnessProof;
+import org.nauset.protocol.unit.SampleUnits;
+import org.nauset.protocol.unit.Unit;
 
 /** The one order that all fake validators share. It applies the block rules, and signs with a single BLS key. */
 public final class FakeLedger {
@@ -89,6 +96,21 @@ public final class FakeLedger {
         if (entries.size() == firstPosition && !certifiesEmptyBlocks) {
             return false;
         }
+        appendBlock(firstPosition, List.of());
+        return true;
+    }
+
+    /** Certifies an empty block with a unit that holds the nonce, also while the cluster is paused. */
+    synchronized FreshnessProof proveFreshness(Digest nonce) {
+        NonceTree tree = new NonceTree(List.of(Digest.ZERO, Digest.ZERO, nonce));
+        Unit unit = SampleUnits.createNonceUnit(tree.getRoot());
+        blockTimestampMillis = Instant.now().toEpochMilli();
+        CertifiedBlock block =
+                appendBlock(entries.size(), List.of(new BatchUnit(unit.getReference(), 0, new BitSet())));
+        return FreshnessProofs.createProof(FreshnessProofs.createSharedPart(block, unit), tree, 2);
+    }
+
+    private CertifiedBlock appendBlock(int firstPosition, List<BatchUnit> batch) {
         List<Entry> added = List.copyOf(entries.subList(firstPosition, entries.size()));
         MerkleTree tree = new MerkleTree(added);
         BlockHeader header = new BlockHeader(
@@ -98,17 +120,17 @@ public final class FakeLedger {
                 added.size(),
                 added.stream().mapToLong(entry -> entry.payload().getLength()).sum(),
                 tree.getRoot(),
-                Digest.ZERO,
+                BatchUnit.computeBatchDigest(batch),
                 blockTimestampMillis,
                 Digest.ZERO,
                 0);
         Bytes signature = Bytes.wrap(checkpointKey.sign(Checkpoint.createMessage(context, header.computeDigest())));
-        CertifiedBlock block = new CertifiedBlock(new Checkpoint(header, signature), List.of(), added, tree);
+        CertifiedBlock block = new CertifiedBlock(new Checkpoint(header, signature), batch, added, tree);
         blocks.add(block);
         for (int index = 0; index < added.size(); index++) {
             clients.get(added.get(index).clientId()).receipts.add(block.createReceipt(index));
         }
-        return true;
+        return block;
     }
 
     private ErrorCode applyEnvelope(Envelope envelope) {

@@ -1,5 +1,6 @@
 package org.nauset.client.fake;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.grpc.Attributes;
 import io.grpc.Context;
@@ -59,6 +60,7 @@ import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FindReceiptRequest;
+import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetEpochsRequest;
@@ -68,6 +70,7 @@ import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
+import org.nauset.protocol.grpc.ProveFreshnessRequest;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
@@ -96,6 +99,17 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     /** False for a validator of an earlier release. */
     public volatile boolean listsFinalSequences = true;
+
+    /** False for a validator of an earlier release. */
+    public volatile boolean provesFreshness = true;
+
+    /** Unless null, the answer to every ProveFreshness call. */
+    public volatile FreshnessProof replayedProof;
+
+    public volatile FreshnessProof lastProof;
+
+    /** Whether each proof has valid hashes, and a header whose height is changed to 1. */
+    public volatile boolean forgesProofHeight;
 
     /** What every claim is told. */
     public volatile long contestedEndOrdinal;
@@ -329,6 +343,27 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                         .setHasAssignedEntries(assignsEntries && request.getOwnEndOrdinal() > 0)
                                         .setIsClaimedByOther(isClaimedByOther)
                                         .build()));
+    }
+
+    @Override
+    public void proveFreshness(ProveFreshnessRequest request, StreamObserver<FreshnessProof> responses) {
+        if (!provesFreshness) {
+            super.proveFreshness(request, responses);
+            return;
+        }
+        replyOnce(responses, () -> {
+            lastProof = replayedProof != null
+                    ? replayedProof
+                    : ledger.proveFreshness(Digest.decode(ApiMessages.toBytes(request.getNonce())));
+            ByteString forgedCheckpoint = ByteString.copyFrom(Longs.toByteArray(1))
+                    .concat(lastProof.getCheckpoint().substring(Long.BYTES));
+            return Optional.of(
+                    forgesProofHeight
+                            ? lastProof.toBuilder()
+                                    .setCheckpoint(forgedCheckpoint)
+                                    .build()
+                            : lastProof);
+        });
     }
 
     @Override

@@ -134,6 +134,22 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
             }
         }
 
+        /** No lie is a valid proof, so a liar can only refuse or withhold it. */
+        @Override
+        public void requestFreshHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+            scheduleReply(
+                    1,
+                    () -> {
+                        switch (getFault()) {
+                            case STALE, EXAGGERATING ->
+                                errorHandler.accept(new ClientException(ErrorCode.UNAVAILABLE, "test"));
+                            case DENYING, LAGGING -> {}
+                            default -> heightHandler.accept((long) receipts.size());
+                        }
+                    },
+                    errorHandler);
+        }
+
         @Override
         public void sendEnvelopes(List<Envelope> envelopes) {
             envelopes.forEach(envelope -> sentSequences.add(envelope.getFirstSequence()));

@@ -85,6 +85,11 @@ public class StalledClusterPorts implements GatewayPorts {
     }
 
     @Override
+    public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+        throw new IllegalStateException("every validator implements ProveFreshness, so no gateway may ask a quorum");
+    }
+
+    @Override
     public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
         return CompletableFuture.completedFuture(unsignedEnvelopes);
     }
@@ -101,6 +106,16 @@ public class StalledClusterPorts implements GatewayPorts {
                 scheduleTask(1, () -> {
                     if (!isClosed) {
                         listener.handleStatus(GatewayStatus.getDefaultInstance());
+                    }
+                });
+            }
+
+            // The stall begins after this proof.
+            @Override
+            public void requestFreshHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+                scheduleTask(1, () -> {
+                    if (!isClosed) {
+                        heightHandler.accept(0L);
                     }
                 });
             }

@@ -41,6 +41,17 @@ class GatewayHistoryTest {
                 .containsExactly(Status.CONFLICT, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
     }
 
+    /** Such a quorum can consist of f liars, a restarted signer of the entry's checkpoint, and f honest validators that lag. */
+    @Test
+    void reportsAnEarlierEqualPaymentAsAConflictAlthoughAQuorumOmitsIt() {
+        addPayments(0, 1);
+        ports.setFault(Fault.LAGGING, 0, 11);
+
+        List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 2);
+
+        assertThat(runForStatuses(submissions)).containsExactly(Status.CONFLICT, Status.FINAL);
+    }
+
     @Test
     void reportsEarlierEqualPaymentsAboveAGapAsConflicts() {
         addPayments(1, 3);
@@ -63,7 +74,7 @@ class GatewayHistoryTest {
         ports.runUntil(30_000);
 
         assertThat(ports.getEntryCount()).isEqualTo(1);
-        assertThat(gateway.getLastError()).hasMessageContaining("quorumSize=11");
+        assertThat(gateway.getLastError()).hasMessageContaining("proves a new block");
         ports.setFault(Fault.NONE, 5, 16);
         assertThat(runForStatuses(submissions)).containsExactly(Status.CONFLICT, Status.FINAL);
     }

@@ -158,21 +158,18 @@ class GatewayRoutingTest {
         assertThat(summary.unfinishedCount()).isZero();
     }
 
-    /** In this and the next three tests, each of 9,000 starting gateways needs a handshake with a quorum. */
+    /** In this and the next three tests, each of 9,000 starting gateways needs a freshness proof. */
     @Test
-    @ExpectedToFail
     void restartsAllGatewaysThatAssignNumbers() {
         assertLatency(runScenario(createScenario(Incident.GATEWAY_RESTART, Network.ATLANTIC)), 1000, 650);
     }
 
     @Test
-    @ExpectedToFail
     void restartsAllDistantGatewaysThatAssignNumbers() {
         assertLatency(runScenario(createScenario(Incident.GATEWAY_RESTART, Network.GLOBAL)), 2000, 1300);
     }
 
     @Test
-    @ExpectedToFail
     void startsAClusterWhoseGatewaysAssignNumbers() {
         assertRecovery(runScenario(createScenario(Incident.COLD_START, Network.ATLANTIC)), 9);
     }

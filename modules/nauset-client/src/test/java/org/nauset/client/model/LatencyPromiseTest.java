@@ -81,7 +81,6 @@ class LatencyPromiseTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity() {
         Summary summary = HEAVY_BURST_SUMMARY.get();
 

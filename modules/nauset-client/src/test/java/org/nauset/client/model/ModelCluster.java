@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nauset.client.model.ModelScenario.Incident;
@@ -57,6 +58,7 @@ final class ModelCluster {
             .collect(Collectors.toCollection(ArrayList::new));
 
     private final ListMultimap<Integer, ModelValidator.Copy> copiesByHeight = ArrayListMultimap.create();
+    private final ListMultimap<Integer, LongConsumer> proofHandlersByHeight = ArrayListMultimap.create();
     private final Map<Integer, Long> timestampsByHeight = new HashMap<>();
     private int nowMillis;
     private int round;
@@ -192,6 +194,7 @@ final class ModelCluster {
             int latenessRounds = (validator.index % 3 == 2 ? 1 : 0) + (random.nextInt(20) == 0 ? 1 : 0);
             validator.orderedHeight = Math.max(validator.orderedHeight, round + latenessRounds);
             copiesByHeight.putAll(validator.orderedHeight, unit.copies());
+            proofHandlersByHeight.putAll(validator.orderedHeight, unit.proofHandlers());
             signatureCount += unit.signatureCount();
             roundWork += scenario.scale()
                     * (unit.copies().size() * instructionCost + unit.signatureCount() * SHARED_SIGNATURE_COST);
@@ -214,6 +217,7 @@ final class ModelCluster {
     }
 
     private void certifyBlock(int height) {
+        proofHandlersByHeight.removeAll(height).forEach(handler -> handler.accept(height));
         List<ModelValidator.Copy> copies = copiesByHeight.removeAll(height);
         if (copies.isEmpty()) {
             return;

@@ -64,6 +64,19 @@ final class ModelConnection implements GatewayConnection {
     }
 
     @Override
+    public void requestFreshHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+        sendToValidator(() -> validator.receiveNonce(
+                height -> {
+                    validator.addClientWork(WRITE_COST);
+                    if (!isReset) {
+                        sendToGateway(() -> heightHandler.accept(height));
+                    }
+                },
+                code -> sendToGateway(() -> errorHandler.accept(
+                        new ClientException(ApiErrors.createError(code, "", computeRetryDelayMillis(code)))))));
+    }
+
+    @Override
     public void sendEnvelopes(List<Envelope> envelopes) {
         cluster.measurements.copyCount += envelopes.size();
         sendToValidator(() -> {
@@ -132,9 +145,10 @@ final class ModelConnection implements GatewayConnection {
             });
         }
         cluster.measurements.rejectionCount++;
-        int retryDelayMillis = code != ErrorCode.UNAVAILABLE ? 80 : validator.isVoting() ? 1000 : 250;
         response.addResults(ApiMessages.createRejection(
-                envelope, EnvelopeResult.Disposition.REFUSED, ApiErrors.createError(code, "", retryDelayMillis)));
+                envelope,
+                EnvelopeResult.Disposition.REFUSED,
+                ApiErrors.createError(code, "", computeRetryDelayMillis(code))));
     }
 
     void sendReceipts() {
@@ -173,6 +187,10 @@ final class ModelConnection implements GatewayConnection {
             listener.handleConnected();
             requestStatus();
         });
+    }
+
+    private int computeRetryDelayMillis(ErrorCode code) {
+        return code != ErrorCode.UNAVAILABLE ? 80 : validator.isVoting() ? 1000 : 250;
     }
 
     private void endStream() {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param scale divides the gateways, the load, the unit size and the validators' processor speed
  * @param skipsDuplicates false for validators of release 0.1.0
- * @param suppliesSequences true if the applications choose the numbers, so that a starting gateway asks no quorum
+ * @param suppliesSequences true if the applications choose the numbers, so that a starting gateway needs no history check
  */
 record ModelScenario(
         Incident incident,

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.nauset.client.model.ModelScenario.Incident;
 import org.nauset.protocol.envelope.Envelope;
@@ -43,7 +45,8 @@ final class ModelValidator {
         }
     }
 
-    record Unit(List<Copy> copies, int signatureCount) {}
+    /** @param proofHandlers one per nonce; each gets the height of the unit's block */
+    record Unit(List<Copy> copies, int signatureCount, List<LongConsumer> proofHandlers) {}
 
     /** One gateway's copies that leave the queue together. */
     private record Run(long startMillis, Queue<Copy> copies) {}
@@ -77,6 +80,8 @@ final class ModelValidator {
     private final Map<ModelGateway, Run> delayedRuns = new LinkedHashMap<>();
 
     private final List<Runnable> frozenTasks = new ArrayList<>();
+    private final List<LongConsumer> queuedNonces = new ArrayList<>();
+    private int unitCountSinceNonces;
     private Incident behavior = Incident.NONE;
     private int queuedCount;
     private double clientWork;
@@ -106,6 +111,7 @@ final class ModelValidator {
                 queue.copyCount = 0;
             });
             queuedRuns.clear();
+            queuedNonces.clear();
             activeQueues.clear();
             queuedCount = 0;
         } else if (behavior == Incident.NONE) {
@@ -208,8 +214,27 @@ final class ModelValidator {
         }
     }
 
+    /** Every liar that would delay an envelope or a receipt withholds the proof. */
+    void receiveNonce(LongConsumer proofHandler, Consumer<ErrorCode> errorHandler) {
+        if (behavior == Incident.FALSE_REFUSAL || behavior == Incident.FALSE_RECEIPTS || !isCurrent()) {
+            errorHandler.accept(ErrorCode.UNAVAILABLE);
+        } else if (isHonest()) {
+            queuedNonces.add(height -> runWhenAwake(() -> proofHandler.accept(height)));
+        }
+    }
+
     /** Members take turns, each with one gateway's run. Consecutive copies of a gateway merge. */
     Unit createUnit() {
+        // The intervals are those of NonceQueue.
+        int nonceInterval = queuedCount == 0 && delayedRuns.isEmpty()
+                ? 1
+                : activeQueues.stream().anyMatch(queue -> queue.missedUnitCount > 0) ? 16 : 4;
+        if (++unitCountSinceNonces >= nonceInterval && !queuedNonces.isEmpty()) {
+            unitCountSinceNonces = 0;
+            Unit unit = new Unit(List.of(), 0, List.copyOf(queuedNonces));
+            queuedNonces.clear();
+            return unit;
+        }
         long maxStartMillis = cluster.getMillis() - cluster.scenario.getMergeDelayMillis(cluster.getMillis());
         List.copyOf(Maps.filterValues(delayedRuns, run -> run.startMillis() <= maxStartMillis)
                         .keySet())
@@ -245,7 +270,7 @@ final class ModelValidator {
             }
         }
         activeQueues.forEach(queue -> queue.missedUnitCount++);
-        return new Unit(copies, signatureCount);
+        return new Unit(copies, signatureCount, List.of());
     }
 
     private boolean isDuplicate(Copy copy) {

@@ -177,9 +177,13 @@ public final class UnitCreator {
         UnitTime time = unitClock.assignTime(
                 round,
                 Stream.concat(strongParents.stream(), weakParents.stream()).toList());
+        boolean needsClock = time.isClamped() && hasOmittedClock;
         // A record takes a unit by itself, so that it always fits.
         ControlRecord record = records.get();
-        boolean isHolding = record != null || (time.isClamped() && hasOmittedClock);
+        // So does a root of nonces, because gateways get that unit and must not see other gateways' payloads.
+        Digest nonceRoot =
+                record == null && !needsClock ? context.ports().envelopes().takeNonceRoot() : null;
+        boolean isHolding = record != null || nonceRoot != null || needsClock;
         List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, isHolding);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
@@ -189,6 +193,9 @@ public final class UnitCreator {
         if (record != null) {
             payload = UnitPayload.encodeRecord(
                     record, time.clockMillis(), context.cluster().getParameters());
+        } else if (nonceRoot != null) {
+            payload = UnitPayload.encodeNonceRoot(
+                    nonceRoot, time.clockMillis(), context.cluster().getParameters());
         }
         UnitHeader header = new UnitHeader(
                 context.getOwnIndex(),
@@ -204,6 +211,9 @@ public final class UnitCreator {
         Unit unit = new Unit(SignedHeader.sign(signingContext, context.keys().validatorKey(), header), payload);
         hasOmittedClock = UnitPayload.readClockMillis(unit) != time.clockMillis();
         ownEnvelopes.addUnit(unit.getReference(), envelopes, content.getEnvelopeIndexes());
+        if (nonceRoot != null) {
+            context.ports().envelopes().recordNonceUnit(unit);
+        }
 
         ValidatorStore store = context.ports().store();
         long location = store.appendUnit(unit, resolver.computeParentHints(header, strongParentDigests));

@@ -1,7 +1,10 @@
 package org.nauset.consensus.port;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.unit.Unit;
 
 /**
  * The verified envelopes that this validator has accepted, called on the consensus thread. Each list that
@@ -24,4 +27,11 @@ public interface EnvelopeQueue {
 
     /** Their unit is in a certified block. outcomes has one element per envelope. */
     void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes);
+
+    /** Unless the result is null, the next unit holds it in place of envelopes, and is passed to {@link #recordNonceUnit}. */
+    default @Nullable Digest takeNonceRoot() {
+        return null;
+    }
+
+    default void recordNonceUnit(Unit unit) {}
 }

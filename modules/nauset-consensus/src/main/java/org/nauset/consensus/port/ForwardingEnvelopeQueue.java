@@ -1,7 +1,10 @@
 package org.nauset.consensus.port;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.unit.Unit;
 
 /** The base of a decorator: it forwards every call to another queue. */
 public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
@@ -34,5 +37,15 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     @Override
     public void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes) {
         queue.completeEnvelopes(envelopes, outcomes);
+    }
+
+    @Override
+    public @Nullable Digest takeNonceRoot() {
+        return queue.takeNonceRoot();
+    }
+
+    @Override
+    public void recordNonceUnit(Unit unit) {
+        queue.recordNonceUnit(unit);
     }
 }

@@ -109,7 +109,7 @@ public final class MerkleTree {
         return leaves.slice(leafIndex * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
     }
 
-    private static Bytes appendParentLevel(Bytes level, ByteWriter writer) {
+    static Bytes appendParentLevel(Bytes level, ByteWriter writer) {
         int pairBytes = 2 * Digest.SIZE_BYTES;
         int startOffset = writer.getLength();
         int offset = 0;

@@ -16,10 +16,13 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** The encoding of a unit's payload: frames, each preceded by its 4-byte length. A frame is an envelope, except that the first
  * may hold the creator's clock. That frame is too short for an envelope, so every release skips it in blocks. The same
- * holds for a control record, which counts only as the first frame that is not the clock.
+ * holds for a control record, which counts only as the first frame that is not the clock, and for a root of nonces.
  */
 public final class UnitPayload {
     private static final int CLOCK_FRAME_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** Precedes a root of nonces, so that its frame is never taken for a control record. */
+    private static final int NONCE_MARKER = 0xC1;
 
     private UnitPayload() {}
 
@@ -55,7 +58,20 @@ public final class UnitPayload {
 
     /** The payload of a unit that holds its creator's clock and one control record. */
     public static Bytes encodeRecord(ControlRecord record, long clockMillis, ProtocolParameters parameters) {
-        Bytes payload = new ByteWriter().writeBytes(record.encode()).toBytes();
+        return encodeOnlyFrame(record.encode(), clockMillis, parameters);
+    }
+
+    /** The payload of a unit that holds its creator's clock and the root of a tree of nonces. */
+    public static Bytes encodeNonceRoot(Digest root, long clockMillis, ProtocolParameters parameters) {
+        Bytes frame = new ByteWriter()
+                .writeUnsignedByte(NONCE_MARKER)
+                .writeDigest(root)
+                .toBytes();
+        return encodeOnlyFrame(frame, clockMillis, parameters);
+    }
+
+    private static Bytes encodeOnlyFrame(Bytes frame, long clockMillis, ProtocolParameters parameters) {
+        Bytes payload = new ByteWriter().writeBytes(frame).toBytes();
         return hasSpaceForClock(1, payload.getLength(), parameters) ? prependClock(clockMillis, payload) : payload;
     }
 

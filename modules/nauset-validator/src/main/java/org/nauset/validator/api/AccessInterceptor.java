@@ -41,6 +41,9 @@ final class AccessInterceptor implements ServerInterceptor {
             Map.entry(
                     "WatchReceipts", new AccessRule(EnumSet.of(CallerRole.GATEWAY), true, true, ResourceKind.STREAMS)),
             Map.entry("GetReceipt", RECEIPT_QUERY),
+            Map.entry(
+                    "ProveFreshness",
+                    new AccessRule(EnumSet.of(CallerRole.GATEWAY), false, true, ResourceKind.QUERIES)),
             Map.entry("GetGatewayStatus", RECEIPT_QUERY),
             Map.entry(
                     "ReadEntries",

@@ -6,6 +6,7 @@ import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 
 /**
@@ -19,6 +20,7 @@ public record ApiContext(
         SigningContext signingContext,
         int validatorIndex,
         SubmissionQueue submissionQueue,
+        NonceQueue nonceQueue,
         EntryOwners entryOwners,
         ClientDirectory clients,
         BlockArchive archive,

@@ -167,6 +167,7 @@ final class BlockFeed implements AutoCloseable {
             skippedStreams.clear();
         }
         entryStreams.forEach(EntryStream::requestStep);
+        context.nonceQueue().handleCertifiedBlock(block);
         context.submissionQueue().recordFinalEntries(block.entries());
     }
 }

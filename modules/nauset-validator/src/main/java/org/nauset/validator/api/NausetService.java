@@ -5,8 +5,10 @@ import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
@@ -19,6 +21,7 @@ import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ForkProofs;
+import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetEpochsRequest;
@@ -29,6 +32,7 @@ import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetReconfigurationRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.protocol.grpc.ProveFreshnessRequest;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.ReconfigurationStatus;
@@ -144,6 +148,31 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                     }
                     return status.build();
                 });
+    }
+
+    @Override
+    public void proveFreshness(ProveFreshnessRequest request, StreamObserver<FreshnessProof> observer) {
+        ResponseStream<FreshnessProof> responses = new ResponseStream<>(observer);
+        ApiError error = request.getNonce().size() == Digest.SIZE_BYTES
+                ? context.getStatus().findSubmissionError()
+                : ApiErrors.createError(
+                        ErrorCode.MALFORMED,
+                        "nonceBytes=" + request.getNonce().size() + "; expected " + Digest.SIZE_BYTES);
+        if (error != null) {
+            responses.failCall(error);
+            return;
+        }
+        AtomicReference<FreshnessProof> proof = new AtomicReference<>();
+        CallStep reply = new CallStep(
+                context,
+                responses.getSession().connection().getCallExecutor(),
+                responses,
+                () -> responses.sendOnlyMessage(Objects.requireNonNull(proof.get())));
+        CallSession.runAtEndOfCall(
+                context.nonceQueue().addNonce(Digest.decode(ApiMessages.toBytes(request.getNonce())), result -> {
+                    proof.set(result);
+                    reply.requestStep();
+                }));
     }
 
     @Override

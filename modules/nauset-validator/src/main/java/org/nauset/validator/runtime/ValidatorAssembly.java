@@ -55,6 +55,7 @@ import org.nauset.validator.monitoring.TransportMetrics;
 import org.nauset.validator.peer.PeerTransport;
 import org.nauset.validator.peer.SocketTransport;
 import org.nauset.validator.peer.TransportSettings;
+import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +114,7 @@ final class ValidatorAssembly {
                 clock,
                 signal::wakeUp,
                 millis -> histograms.finality().record(millis, TimeUnit.MILLISECONDS));
+        NonceQueue nonces = new NonceQueue(submissions, signal::wakeUp);
         EpochRunner runner = createRunner(new RunnerPorts(
                 clock,
                 new TimedTaskRunner(
@@ -123,7 +125,7 @@ final class ValidatorAssembly {
                 store,
                 secretStore,
                 new FileSigningWitness(config.credentials().epochKeyDirectory(), signingContext.clusterId()),
-                submissions,
+                nonces,
                 block -> Objects.requireNonNull(apiServer).handleCertifiedBlock(block),
                 (cluster, committeeIndex) -> {
                     submissions.setCommittee(cluster.getCommittee());
@@ -137,6 +139,7 @@ final class ValidatorAssembly {
                 signingContext,
                 config.validatorIndex(),
                 submissions,
+                nonces,
                 new EntryOwners(new LocalDisk(config.storage().dataDirectory())),
                 ClientDirectory.fromRegistry(runner.getClientRegistry()),
                 store.getArchive(),

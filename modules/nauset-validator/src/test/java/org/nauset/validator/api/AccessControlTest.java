@@ -40,6 +40,7 @@ import org.nauset.protocol.grpc.ListClientsRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
+import org.nauset.protocol.grpc.ProveFreshnessRequest;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
@@ -112,9 +113,31 @@ final class AccessControlTest {
                 startCall(memberStub::readEntries, ReadEntriesRequest.getDefaultInstance()),
                 startCall(readerStub::watchReceipts, WatchReceiptsRequest.getDefaultInstance()),
                 startCall(readerStub::getReceipt, GetReceiptRequest.getDefaultInstance()),
+                startCall(readerStub::proveFreshness, ProveFreshnessRequest.getDefaultInstance()),
                 startCall(memberStub::getGatewayStatus, GetGatewayStatusRequest.getDefaultInstance()))) {
             assertThat(call.waitForError().getCode()).isEqualTo(ErrorCode.FORBIDDEN);
         }
+    }
+
+    @Test
+    void queuesAValidNonceOnlyWhileItsCallIsOpen() throws Exception {
+        NausetStub stub = fixture.connectAs(gateway);
+        ProveFreshnessRequest request = ProveFreshnessRequest.newBuilder()
+                .setNonce(ApiMessages.toByteString(gateway.getId().toBytes()))
+                .build();
+        assertThat(startCall(stub::proveFreshness, ProveFreshnessRequest.getDefaultInstance())
+                        .waitForError()
+                        .getCode())
+                .isEqualTo(ErrorCode.MALFORMED);
+
+        ResponseRecorder<?, ?> call = startCall(stub::proveFreshness, request);
+        ApiFixture.waitUntil(() -> !fixture.nonces.isEmpty());
+        call.getRequestStream().cancel("test", null);
+        ApiFixture.waitUntil(fixture.nonces::isEmpty);
+
+        fixture.revokeClient(gateway);
+        assertThat(startCall(stub::proveFreshness, request).waitForError().getCode())
+                .isEqualTo(ErrorCode.REVOKED);
     }
 
     @Test

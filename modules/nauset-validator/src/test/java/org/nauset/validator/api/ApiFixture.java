@@ -61,6 +61,7 @@ import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.submission.ManualClock;
+import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 
 /** Validator 0's client API over loopback TLS. Gateway g belongs to member g mod 4. */
@@ -106,12 +107,14 @@ final class ApiFixture implements AutoCloseable {
     final ManualClock clock = new ManualClock();
     final SubmissionQueue queue = new SubmissionQueue(GENESIS, 0, clock, () -> {}, _ -> {});
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    final NonceQueue nonces = new NonceQueue(queue, () -> {});
     private final Path dataDirectory = Files.newTemporaryFolder().toPath();
     final ApiContext context = new ApiContext(
             GENESIS,
             SIGNING_CONTEXT,
             0,
             queue,
+            nonces,
             new EntryOwners(new LocalDisk(dataDirectory)),
             ledger,
             ledger,

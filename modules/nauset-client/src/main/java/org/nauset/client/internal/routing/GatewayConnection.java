@@ -38,10 +38,11 @@ public interface GatewayConnection {
 
     void requestStatus();
 
-    /** Like {@link #requestStatus}, but the reply waits for the proof of any later epoch that the validator reports. */
-    default void requestStatusAndEpoch() {
-        requestStatus();
-    }
+    /**
+     * Asks for the verified height of a block that did not exist before this call. Calls exactly one of the handlers within a
+     * minute, unless the connection is closed first. NOT_FOUND means that the validator does not implement the call.
+     */
+    void requestFreshHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler);
 
     void sendEnvelopes(List<Envelope> envelopes);
 

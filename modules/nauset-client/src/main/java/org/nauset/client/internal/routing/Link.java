@@ -57,6 +57,11 @@ final class Link {
     /** True from sending a trial envelope until the link holds no copy. */
     boolean isOnTrial;
 
+    /** True while a {@link HistoryCheck} runs, once this link has been late with its proof. */
+    boolean isProofLate;
+    /** When that check may ask this link again. */
+    long proofRetryMillis = ClusterTiming.DISTANT_PAST;
+
     /** Negative for a preferred validator, which ranks before every measured round trip; otherwise 0. */
     private final int preferenceRank;
     /** In send order. Only the first is certain to be in flight still. */

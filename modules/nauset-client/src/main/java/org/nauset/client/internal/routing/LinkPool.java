@@ -474,7 +474,7 @@ final class LinkPool {
     }
 
     private static boolean isUsable(Link link) {
-        return link.isReady() && !link.isAwaitingStatus() && !link.window.isRefusing();
+        return link.isReady() && !link.isAwaitingStatus() && !link.window.isRefusing() && !link.isProofLate;
     }
 
     int countLinks(Predicate<Link> filter) {

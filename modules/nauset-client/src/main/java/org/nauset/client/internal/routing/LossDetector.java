@@ -275,6 +275,6 @@ final class LossDetector {
         }
         // A gateway with few envelopes cannot try several links with different ones.
         envelope.needsTwoCopies =
-                !isOrdered && (envelopes.getCount() <= PROBE_ENVELOPE_COUNT || envelope.copies.size() > 1);
+                envelope.copies.size() > 1 || (!isOrdered && envelopes.getCount() <= PROBE_ENVELOPE_COUNT);
     }
 }

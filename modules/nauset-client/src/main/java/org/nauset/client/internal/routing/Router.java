@@ -67,6 +67,7 @@ public final class Router {
     private final CongestionMonitor congestion;
     private ValidatorDirectory directory;
     private boolean hasHadReadyLink;
+    private @Nullable HistoryCheck historyCheck;
 
     /** Both are cleared by a receipt. */
     private @Nullable ClientException lastRejection;
@@ -128,7 +129,10 @@ public final class Router {
             lossDetector.checkLink(link, nowMillis);
             checkProof(link);
         }
-        long waitedMillis = Math.min(getWaitedMillis(nowMillis), nowMillis - timing.getOutageEndMillis());
+        long checkMillis = historyCheck == null ? Long.MAX_VALUE : historyCheck.runStep(nowMillis);
+        long waitedMillis = Math.min(
+                Math.max(getWaitedMillis(nowMillis), getHistoryWaitedMillis(nowMillis)),
+                nowMillis - timing.getOutageEndMillis());
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
         sendQueued(false, nowMillis);
         // More links into a saturated cluster would only take more places in its queues.
@@ -160,7 +164,24 @@ public final class Router {
                 dueMillis = Math.min(dueMillis, link.window.getPauseEndMillis());
             }
         }
-        return Math.max(dueMillis, nowMillis + MIN_STEP_INTERVAL_MILLIS);
+        return Math.max(Math.min(dueMillis, checkMillis), nowMillis + MIN_STEP_INTERVAL_MILLIS);
+    }
+
+    /** Starts a {@link HistoryCheck} with the next step, unless there has been one. */
+    public void startHistoryCheck() {
+        if (historyCheck == null) {
+            historyCheck = new HistoryCheck(ports, pool, selector, timing, listener::handleEvent);
+        }
+    }
+
+    /** The height that no entry from before the history check exceeds, or -1 until that has ended. */
+    public long getHistoryEndHeight() {
+        return historyCheck == null ? -1 : historyCheck.getEndHeight();
+    }
+
+    /** The age of the running history check, or 0. */
+    public long getHistoryWaitedMillis(long nowMillis) {
+        return historyCheck == null ? 0 : historyCheck.getWaitedMillis(nowMillis);
     }
 
     /** Validators report their epoch only with a reply, so an idle gateway asks its links in turn. */
@@ -235,7 +256,12 @@ public final class Router {
     }
 
     private @Nullable ClientException findLastError() {
-        return lastRejection != null ? lastRejection : lastFailure;
+        ClientException error = lastRejection != null ? lastRejection : lastFailure;
+        return error == null
+                        && historyCheck != null
+                        && historyCheck.getWaitedMillis(ports.getMillis()) >= CONGESTED_WAIT_MILLIS
+                ? historyCheck.createWaitError()
+                : error;
     }
 
     /** A link that streams receipts proves itself only by also delivering the receipt of what it included. */
@@ -296,7 +322,7 @@ public final class Router {
                     !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
             return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;
         }
-        if (!hasHadReadyLink || waitedMillis >= timeoutMillis) {
+        if (!hasHadReadyLink || waitedMillis >= timeoutMillis || (historyCheck != null && historyCheck.needsLink())) {
             return LinkPool.Demand.FAILOVER;
         }
         return timing.isAfterOutage(ports.getMillis()) ? LinkPool.Demand.POSTPONED : LinkPool.Demand.NONE;

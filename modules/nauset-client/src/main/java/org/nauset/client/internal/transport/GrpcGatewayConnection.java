@@ -1,8 +1,10 @@
 package org.nauset.client.internal.transport;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.grpc.ClientCall;
 import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,15 +18,18 @@ import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.FreshnessProofs;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.protocol.grpc.ProveFreshnessRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
@@ -46,6 +51,11 @@ final class GrpcGatewayConnection implements GatewayConnection {
 
     /** Covers a handshake between continents and a read from an archive. */
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Long, so that a proof arrives even from a cluster that is far slower than promised. Other links are asked meanwhile. */
+    private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final SecureRandom NONCE_SOURCE = new SecureRandom();
 
     private final ClientContext context;
     private final ValidatorConnection connection;
@@ -77,14 +87,29 @@ final class GrpcGatewayConnection implements GatewayConnection {
 
     @Override
     public void requestStatus() {
-        reportStatus(connection.callUnaryWithoutDelay(
-                NausetGrpc.getGetGatewayStatusMethod(), GetGatewayStatusRequest.getDefaultInstance(), STATUS_TIMEOUT));
+        connection
+                .callUnaryWithoutDelay(
+                        NausetGrpc.getGetGatewayStatusMethod(),
+                        GetGatewayStatusRequest.getDefaultInstance(),
+                        STATUS_TIMEOUT)
+                .whenCompleteAsync(createCallback(listener::handleStatus, this::handleStatusError), eventLoop);
     }
 
     @Override
-    public void requestStatusAndEpoch() {
-        reportStatus(connection.callUnary(
-                NausetGrpc.getGetGatewayStatusMethod(), GetGatewayStatusRequest.getDefaultInstance(), STATUS_TIMEOUT));
+    public void requestFreshHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+        byte[] nonce = new byte[Digest.SIZE_BYTES];
+        NONCE_SOURCE.nextBytes(nonce);
+        ProveFreshnessRequest request = ProveFreshnessRequest.newBuilder()
+                .setNonce(ByteString.copyFrom(nonce))
+                .build();
+        connection
+                .callUnaryWithoutDelay(NausetGrpc.getProveFreshnessMethod(), request, PROOF_TIMEOUT)
+                .thenApplyAsync(
+                        proof -> FreshnessProofs.verifyHashes(proof, Digest.decode(Bytes.wrap(nonce))),
+                        context.getWorkerExecutor())
+                .thenCompose(checkpoint ->
+                        verifySignature(checkpoint, checkpoint.header().height()))
+                .whenCompleteAsync(createCallback(heightHandler, errorHandler), eventLoop);
     }
 
     @Override
@@ -127,8 +152,14 @@ final class GrpcGatewayConnection implements GatewayConnection {
         connection.close();
     }
 
-    private void reportStatus(CompletableFuture<GatewayStatus> reply) {
-        reply.whenCompleteAsync(createCallback(listener::handleStatus, this::handleStatusError), eventLoop);
+    /** Completes with result, or fails with a MalformedException. */
+    private <T> CompletableFuture<T> verifySignature(Checkpoint checkpoint, T result) {
+        return context.verifyCheckpoint(checkpoint).thenApply(isValid -> {
+            if (!isValid) {
+                throw new MalformedException("the checkpoint's signature is invalid");
+            }
+            return result;
+        });
     }
 
     private <T> BiConsumer<T, @Nullable Throwable> createCallback(
@@ -140,12 +171,15 @@ final class GrpcGatewayConnection implements GatewayConnection {
             if (failure == null) {
                 resultHandler.accept(result);
             } else {
-                errorHandler.accept(
-                        Throwables.getRootCause(failure) instanceof ClientException error
-                                ? error
-                                : new ClientException(ErrorCode.UNAVAILABLE, failure.toString()));
+                errorHandler.accept(convertFailure(failure));
             }
         };
+    }
+
+    static ClientException convertFailure(Throwable failure) {
+        return Throwables.getRootCause(failure) instanceof ClientException error
+                ? error
+                : new ClientException(ErrorCode.UNAVAILABLE, failure.toString());
     }
 
     private void handleConnected() {
@@ -221,7 +255,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
                     batch.getProofsCount() < WORKER_RECEIPT_COUNT ? Runnable::run : context.getWorkerExecutor();
             CompletableFuture<List<Receipt>> verdict = CompletableFuture.supplyAsync(
                             () -> decodeReceipts(batch), executor)
-                    .thenCompose(this::verifyCheckpoint);
+                    .thenCompose(receipts -> verifySignature(receipts.get(0).checkpoint(), receipts));
             isVerifying = true;
             if (verdict.isDone()) {
                 handleVerdict(verdict);
@@ -234,15 +268,6 @@ final class GrpcGatewayConnection implements GatewayConnection {
             List<Receipt> receipts = ApiMessages.decodeReceipts(batch);
             receipts.forEach(this::verifyLeaf);
             return receipts;
-        }
-
-        private CompletableFuture<List<Receipt>> verifyCheckpoint(List<Receipt> receipts) {
-            return context.verifyCheckpoint(receipts.get(0).checkpoint()).thenApply(isValid -> {
-                if (!isValid) {
-                    throw new MalformedException("the checkpoint's signature is invalid");
-                }
-                return receipts;
-            });
         }
 
         private void verifyLeaf(Receipt receipt) {

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.epoch.EpochFollower;
 import org.nauset.client.internal.routing.GatewayConnection;
@@ -90,6 +92,22 @@ public final class NetworkGatewayPorts implements GatewayPorts {
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
         ValidatorConnection connection = epochs.openConnection(credentials, validatorIndex, eventLoop);
         return new GrpcGatewayConnection(context, connection, eventLoop, gatewayId, listener);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
+    public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+        context.getEndQuery()
+                .findEndHeight(context, credentials)
+                .whenCompleteAsync(
+                        (height, failure) -> {
+                            if (failure == null) {
+                                heightHandler.accept(height);
+                            } else {
+                                errorHandler.accept(GrpcGatewayConnection.convertFailure(failure));
+                            }
+                        },
+                        eventLoop);
     }
 
     @Override

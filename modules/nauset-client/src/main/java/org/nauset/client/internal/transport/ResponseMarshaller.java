@@ -31,7 +31,7 @@ record ResponseMarshaller<R>(PrototypeMarshaller<R> original) implements MethodD
     static int getMaxResponseBytes(MethodDescriptor<?, ?> method) {
         return switch (Objects.requireNonNull(method.getBareMethodName())) {
             case "ReadEntries", "GetEpochs", "GetForkProofs", "GetReconfiguration" -> ApiMessages.MAX_MESSAGE_BYTES;
-            case "Submit", "WatchReceipts", "ListClients" -> 2 * ApiMessages.TARGET_MESSAGE_BYTES;
+            case "Submit", "WatchReceipts", "ListClients", "ProveFreshness" -> 2 * ApiMessages.TARGET_MESSAGE_BYTES;
             default -> MAX_STATUS_BYTES;
         };
     }

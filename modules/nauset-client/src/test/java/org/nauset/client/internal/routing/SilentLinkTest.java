@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Gateway;
@@ -20,9 +22,10 @@ class SilentLinkTest {
             Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {});
     private long nextSequence;
 
-    @Test
-    void getsAReceiptInTimeAlthoughItsFirstFiveValidatorsAreFrozen() {
-        Submission submission = gateway.submit(0, Bytes.EMPTY);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void getsAReceiptInTimeAlthoughItsFirstFiveValidatorsAreFrozen(boolean assignsSequence) {
+        Submission submission = assignsSequence ? gateway.submit(Bytes.EMPTY) : gateway.submit(0, Bytes.EMPTY);
         for (long endMillis = 1; endMillis <= 3000; endMillis++) {
             ports.listDialedValidators().stream()
                     .limit(5)

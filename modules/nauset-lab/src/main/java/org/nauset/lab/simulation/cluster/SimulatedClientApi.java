@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.cluster;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.port.CoreStatus;
@@ -11,6 +12,7 @@ import org.nauset.lab.simulation.workload.ClientApi;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FreshnessProof;
 
 /** Connects the workload to whichever process a validator is running. */
 record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
@@ -59,5 +61,11 @@ record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
         if (process != null && !validator.isPaused()) {
             process.submitEnvelopes(envelopes, unusedLatencyMicros -> {}, rejectionHandler);
         }
+    }
+
+    @Override
+    public @Nullable Runnable requestFreshnessProof(Digest nonce, Consumer<FreshnessProof> proofHandler) {
+        SimulatedProcess process = validator.findProcess();
+        return process == null ? null : process.requestFreshnessProof(nonce, proofHandler);
     }
 }

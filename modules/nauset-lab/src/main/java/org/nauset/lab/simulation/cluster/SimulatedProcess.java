@@ -35,11 +35,14 @@ import org.nauset.lab.simulation.host.Host;
 import org.nauset.lab.simulation.network.NetworkEndpoint;
 import org.nauset.protocol.control.ChangeStatus;
 import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.validator.submission.AdmissionResult;
+import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.nauset.validator.submission.SubmissionStatistics;
 
@@ -55,6 +58,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private final Host host;
     private final ProcessMonitor monitor;
     private final SubmissionQueue queue;
+    private final NonceQueue nonces;
     private final ResharingFilter resharingFilter;
 
     /** The origin of a monotonic clock is arbitrary, so each process draws one. */
@@ -86,6 +90,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
         queue = new SubmissionQueue(
                 cluster.getGenesis(), validator.getIndex(), this, this::scheduleStep, unusedLatencyMillis -> {});
+        nonces = new NonceQueue(queue, this::scheduleStep);
     }
 
     /** The status after the last step, or null before the first. */
@@ -170,8 +175,11 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 store,
                 secretStore,
                 validator.getWitness(),
-                validator.isHonest() ? new CheckedEnvelopeQueue(queue, index) : queue,
-                monitor::handleCertifiedBlock,
+                validator.isHonest() ? new CheckedEnvelopeQueue(nonces, index) : nonces,
+                block -> {
+                    monitor.handleCertifiedBlock(block);
+                    nonces.handleCertifiedBlock(block);
+                },
                 this::handleEpochStart);
         CoreSettings settings = CoreSettings.createDefaults(
                         index, context.random().nextLong())
@@ -224,10 +232,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     /** Applies the admission checks of the client API. */
     void submitEnvelopes(
             List<Envelope> envelopes, LongConsumer latencyRecorder, BiConsumer<Envelope, ErrorCode> rejectionHandler) {
-        CoreStatus status = findStatus();
-        if (status == null
-                || status.phase() != CoreStatus.Phase.ACTIVE
-                || getEpochStatus().role() != EpochStatus.Role.VOTING) {
+        if (!isAcceptingSubmissions()) {
             envelopes.forEach(envelope -> rejectionHandler.accept(envelope, ErrorCode.UNAVAILABLE));
             return;
         }
@@ -264,6 +269,18 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 }
             }
         }
+    }
+
+    /** Returns the action that cancels the request, or null if it is refused. */
+    public @Nullable Runnable requestFreshnessProof(Digest nonce, Consumer<FreshnessProof> proofHandler) {
+        return isAcceptingSubmissions() ? nonces.addNonce(nonce, proofHandler) : null;
+    }
+
+    private boolean isAcceptingSubmissions() {
+        CoreStatus status = findStatus();
+        return status != null
+                && status.phase() == CoreStatus.Phase.ACTIVE
+                && getEpochStatus().role() == EpochStatus.Role.VOTING;
     }
 
     /** The workload may know a later epoch than this validator. */

@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.workload;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.port.CoreStatus;
@@ -9,6 +10,7 @@ import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FreshnessProof;
 
 /** One validator's machine, as clients reach it. */
 public interface ClientApi {
@@ -34,4 +36,8 @@ public interface ClientApi {
 
     /** Does nothing while the validator is down or paused. rejectionHandler gets refusals at once, and skips later. */
     void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ErrorCode> rejectionHandler);
+
+    /** Returns the action that cancels the request, or null if it is refused. */
+    @Nullable
+    Runnable requestFreshnessProof(Digest nonce, Consumer<FreshnessProof> proofHandler);
 }

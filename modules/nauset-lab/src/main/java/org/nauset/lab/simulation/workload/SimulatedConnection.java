@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,11 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.FreshnessProofs;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EnvelopeResult;
@@ -29,6 +34,8 @@ import org.nauset.protocol.grpc.SubmitResponse;
 final class SimulatedConnection implements GatewayConnection {
     /** While the validator is paused or lacks a block. */
     private static final long POLL_INTERVAL_MICROS = 20_000;
+
+    private static final long PROOF_TIMEOUT_MICROS = 30_000_000;
 
     private final SimulatedPorts ports;
     private final int validatorIndex;
@@ -81,6 +88,40 @@ final class SimulatedConnection implements GatewayConnection {
                             .setNextOrdinal(client.getNextOrdinal() + excess)
                             .build();
             sendToGateway(() -> listener.handleStatus(status));
+        });
+    }
+
+    @Override
+    public void requestFreshHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
+        Digest nonce = Digest.compute(
+                Domain.PAYLOAD,
+                new ByteWriter().writeLong(ports.context.random().nextLong()).toBytes());
+        AtomicBoolean isOpen = new AtomicBoolean(true);
+        Consumer<Runnable> replySender = reply -> {
+            if (isOpen.getAndSet(false)) {
+                sendToGateway(reply);
+            }
+        };
+        Runnable failure = () ->
+                errorHandler.accept(new ClientException(ErrorCode.UNAVAILABLE, "validatorIndex=" + validatorIndex));
+        ports.context.scheduler().scheduleAfter(PROOF_TIMEOUT_MICROS, () -> replySender.accept(failure));
+        sendToValidator(() -> {
+            if (isHostile || isLying(ClientTreatment::withholdsReceipts)) {
+                return;
+            }
+            Runnable cancellation = isLying(ClientTreatment::falsifiesResponses)
+                    ? null
+                    : validator.requestFreshnessProof(nonce, proof -> {
+                        long height = FreshnessProofs.verifyHashes(proof, nonce)
+                                .header()
+                                .height();
+                        replySender.accept(() -> heightHandler.accept(height));
+                    });
+            if (cancellation == null) {
+                replySender.accept(failure);
+            } else {
+                ports.context.scheduler().scheduleAfter(PROOF_TIMEOUT_MICROS, cancellation);
+            }
         });
     }
 

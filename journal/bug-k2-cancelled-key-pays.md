@@ -14,8 +14,12 @@ modulo 3 gives its kind.
 **Rejected and failed.** A digest in the expiry's entry would break `isExpiry` in released clients. Sending the tag and the instruction
 together saves a round trip, but a fence could then cancel the tag alone.
 
-**Test.** `StaleJournalContract.cancelledAndExpiredKeysKeepTheirOutcomesAfterALoss` failed without tags. The reproduction passes. Before
-version 3 the order cannot tell, and refusing every new key after a loss is no option:
-`SqliteGatewayTest.cancelledKeyOfALostJournalStaysCancelledInProtocolVersion2` is expected to fail.
+**Test.** `StaleJournalContract.cancelledAndExpiredKeysKeepTheirOutcomesAfterALoss` failed without tags. The reproduction passes.
+
+**Before version 3** the order cannot tell whose a cancellation is. After a foreign one, unknown keys get 422 for the key retention
+(`lostUntaggedOutcomeRefusesUnknownKeysForTheRetention`). A lost fence looks the same, so a restore across a restart costs that availability too.
+A restore that lost only payments refuses nothing (`restoreWithoutALostCancellationAcceptsNewKeysInProtocolVersion2`). Two journals that
+start together differ by the random length of their fences (`shorterOfTwoUntaggedFencesAdmitsNoKey`). If those are equal, with probability
+1/1,024, each signs one key until it is final (`sessionWithoutATagSignsOneRowUntilItsFirstPayment`); an equal first key defeats that too.
 
 **Cost.** Protocol version 3. A key with a deadline takes two entries and two receipt latencies. Whoever can guess a key can find its tag.

@@ -6,8 +6,9 @@
 
 **Cause.** The skip of pruned receipts used the history of the session's start.
 
-**Fix.** `PRUNED` ends an active session as `UNAVAILABLE`, so that the next discovery decides.
+**Fix.** `PRUNED` for a receipt after the session's history ends the session as `UNAVAILABLE`, so that the next discovery decides. The first
+fix covered only an active session, and missed one that is cut off during its fence.
 
-**Test.** Only the reproduction; there is no deterministic test yet.
+**Test.** `SqliteGatewayTest.instanceThatIsCutOffWhileItsEntriesArePrunedResumes`, for both phases.
 
 **Cost.** One more recovery, with its fence.

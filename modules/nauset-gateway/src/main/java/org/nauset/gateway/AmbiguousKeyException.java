@@ -3,8 +3,8 @@ package org.nauset.gateway;
 import org.nauset.protocol.block.EntryLeaf;
 
 /**
- * The journal has lost rows, and the order holds an equal payload without a record of its key. The submission may be a retry of
- * that payment or a new one. Nothing has changed.
+ * The journal may have lost rows, and the order has an entry without a record of its key: an equal payload, a cancellation or a
+ * pruned entry. The submission may be a retry of that key or a new payment. Nothing has changed.
  */
 public final class AmbiguousKeyException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -18,7 +18,12 @@ public final class AmbiguousKeyException extends RuntimeException {
         position = leaf.position();
     }
 
-    /** The position of the equal payload. */
+    AmbiguousKeyException(String message) {
+        super(message);
+        position = -1;
+    }
+
+    /** The position of the equal payload, or -1 for another cause. */
     public long getPosition() {
         return position;
     }

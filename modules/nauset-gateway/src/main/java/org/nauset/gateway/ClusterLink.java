@@ -97,6 +97,10 @@ final class ClusterLink implements AutoCloseable {
         return history;
     }
 
+    boolean isKeyRevoked() {
+        return REVOKED_HISTORY.equals(history);
+    }
+
     /** Why the last attempt of the discovery failed. */
     @Nullable
     String getDiscoveryError() {

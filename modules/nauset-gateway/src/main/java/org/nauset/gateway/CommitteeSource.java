@@ -7,6 +7,9 @@ interface CommitteeSource extends AutoCloseable {
     /** The newest verified committee. */
     Committee getCommittee();
 
+    /** The version in which the block at height was ordered. */
+    int getProtocolVersion(long height);
+
     /** Whether a validator has recently confirmed it, so that it can justify a permanent refusal. */
     boolean isCurrent();
 

@@ -38,6 +38,16 @@ final class CommitteeWatcher implements CommitteeSource {
         return context.getEpochChain().getNewest().committee();
     }
 
+    /** No epoch lowers the version. */
+    @Override
+    public int getProtocolVersion(long height) {
+        return context.getEpochChain().getEpochs().stream()
+                .filter(epoch -> epoch.startHeight() < height)
+                .mapToInt(epoch -> epoch.committee().protocolVersion())
+                .max()
+                .orElse(Committee.FIRST_PROTOCOL_VERSION);
+    }
+
     @Override
     public boolean isCurrent() {
         return answerExpiryNanos - System.nanoTime() > 0;

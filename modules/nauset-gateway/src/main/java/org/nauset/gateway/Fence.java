@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  * within this copy's reservation, or the order has a foreign entry, which no row accounts for. Only then must the fence span
  * maxPendingSpan numbers. Its last number carries the session's random tag, whose receipt proves that the session has seen every
  * earlier entry, whatever the validators have said about the history, and that no other session starts from the same number.
+ * Before protocol version 3, a random length and the session's first instruction stand in for the tag.
  */
 final class Fence {
     private static final Logger LOGGER = LoggerFactory.getLogger(Fence.class);
@@ -29,6 +30,7 @@ final class Fence {
     private @Nullable Bytes tag;
 
     private boolean isTagFinal;
+    private boolean hasFinalInstruction;
     private boolean hasWarned;
     private long highestFinalSequence = -1;
 
@@ -49,6 +51,31 @@ final class Fence {
             coverPendingSpan(history.nextSequence());
         }
         extendFence(reservedEndSequence);
+        if (tag.isEmpty()) {
+            // Of two sessions that start together, the one with the shorter fence then sees the other.
+            journal.extendFence(
+                    counters.fenceEndSequence + context.limits().fencePadding().getAsInt());
+        }
+    }
+
+    /** Gets the sequence number of each row whose instruction is final. */
+    void recordInstruction(long sequence) {
+        hasFinalInstruction |= isTagFinal && sequence >= counters.fenceEndSequence;
+    }
+
+    /** Whether another session may start from the same number, so that this one must sign one new row at a time. */
+    boolean mayBeShared() {
+        return tag != null && tag.isEmpty() && !hasFinalInstruction;
+    }
+
+    /** Whether the untagged cancellation or expiry, which matches no row, may be from this journal. */
+    boolean mayBeOwnCancellation(EntryLeaf leaf, boolean hasRow, GatewayStart history) {
+        if (leaf.isExpiry()) {
+            return false;
+        }
+        return leaf.ordinal() >= history.nextOrdinal()
+                ? leaf.sequence() < counters.fenceEndSequence
+                : leaf.sequence() < counters.ownFenceEndSequence && !hasRow;
     }
 
     @Nullable

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.nauset.client.ClientException;
 import org.nauset.gateway.DurableStatus.Phase;
@@ -28,18 +29,26 @@ final class RequestBatch {
     private final PendingTable table;
     private final SessionContext context;
     private final DurableStatus status;
+    private final Consumer<String> unknownKeyCheck;
     private final Map<String, OutcomeRow> outcomesByKey = new HashMap<>();
     private final List<PendingKey> addedKeys = new ArrayList<>();
     private final List<OutcomeRow> revokedRows = new ArrayList<>();
     private final List<PendingKey> cancelledKeys = new ArrayList<>();
     private final List<Runnable> replies = new ArrayList<>();
 
-    RequestBatch(Journal journal, PendingTable table, SessionContext context, DurableStatus status) {
+    /** @param unknownKeyCheck throws if a key that has no row and no orphan may have an outcome */
+    RequestBatch(
+            Journal journal,
+            PendingTable table,
+            SessionContext context,
+            DurableStatus status,
+            Consumer<String> unknownKeyCheck) {
         this.journal = journal;
         counters = journal.getCounters();
         this.table = table;
         this.context = context;
         this.status = status;
+        this.unknownKeyCheck = unknownKeyCheck;
     }
 
     void writeRequests(List<Request> requests) throws SQLException {
@@ -94,7 +103,10 @@ final class RequestBatch {
         OutcomeRow orphan = orphans.claimOutcome(request);
         if (orphan != null) {
             outcomesByKey.put(request.key(), orphan);
-        } else if (counters.revocation != null) {
+            return;
+        }
+        unknownKeyCheck.accept(request.key());
+        if (counters.revocation != null) {
             OutcomeRow row = new OutcomeRow(bindKey(request, 1), counters.revocation, false);
             revokedRows.add(row);
             outcomesByKey.put(request.key(), row);

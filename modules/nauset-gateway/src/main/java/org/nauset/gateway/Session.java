@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
@@ -46,12 +47,16 @@ final class Session implements AutoCloseable {
     private final PendingTable table = new PendingTable();
     private final ClusterLink link;
     private final Fence fence;
+    private final UnattributedEntries unattributedEntries;
     /** The rows that the link has not been told about. */
     private final List<PendingKey> changedKeys = new ArrayList<>();
 
     private Phase phase = Phase.RECOVERING;
     /** The end of the highest reservation of a final row. */
     private long confirmedEndSequence;
+
+    /** If true, the key is revoked, and no receipt that the journal lacks can be read. */
+    private boolean isRevocationPruned;
 
     private long replayedOrdinal = -1;
     private long replayDeadlineNanos;
@@ -66,6 +71,7 @@ final class Session implements AutoCloseable {
                 .forEach(row ->
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
+        unattributedEntries = new UnattributedEntries(context, counters);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
         changedKeys.addAll(table.listKeys());
         markDisplacedKeys();
@@ -75,7 +81,7 @@ final class Session implements AutoCloseable {
     }
 
     void runStep(List<Request> requests) throws SQLException {
-        GatewayStart history = counters.revocation == null ? link.getHistory() : null;
+        GatewayStart history = isRevoked() ? null : link.getHistory();
         if (history != null) {
             int maxCount =
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
@@ -84,19 +90,25 @@ final class Session implements AutoCloseable {
             if (fence.getTag() == null && isFenceDue(history)) {
                 fence.startFence(history);
             }
+            if (counters.nextOrdinal >= history.nextOrdinal()
+                    || history.nextSequence() <= counters.ownFenceEndSequence) {
+                journal.confirmFence();
+            }
         }
-        if (counters.revocation != null || isRecovered()) {
+        if (isRevoked() || isRecovered()) {
             phase = Phase.ACTIVE;
         }
-        RequestBatch batch = new RequestBatch(journal, table, context, createStatus());
+        RequestBatch batch = new RequestBatch(journal, table, context, createStatus(), this::checkUnknownKey);
         batch.writeRequests(requests);
         batch.getChangedKeys().forEach(changedKeys::add);
+        long signableEndSequence = computeSignableEndSequence();
         if (history != null) {
             queueChangedKeys();
+            journal.extendSignableRange(signableEndSequence);
         }
         journal.commitChanges();
-        if (history != null && counters.revocation == null) {
-            link.sendChanges(history, fence.getTag(), computeSignableEndSequence());
+        if (history != null && !isRevoked()) {
+            link.sendChanges(history, fence.getTag(), signableEndSequence);
         }
         batch.sendReplies();
     }
@@ -124,9 +136,30 @@ final class Session implements AutoCloseable {
         }
     }
 
+    private boolean isRevoked() {
+        return counters.revocation != null || isRevocationPruned;
+    }
+
+    /** Throws if an entry that the journal could not read or attribute may be the key's outcome. */
+    private void checkUnknownKey(String key) {
+        if (isRevocationPruned) {
+            throw new ClientException(
+                    ErrorCode.PRUNED,
+                    "the gateway key is revoked, and the validators have pruned its receipts from ordinal="
+                            + counters.nextOrdinal + "; idempotency_key=" + key + " was not submitted now");
+        }
+        String refusal = unattributedEntries.describeRefusal();
+        if (refusal != null) {
+            throw new AmbiguousKeyException("idempotency_key=" + key + " was not submitted: " + refusal);
+        }
+    }
+
     private String describePhase() {
         if (phase == Phase.ACTIVE) {
-            return counters.revocation == null ? "this instance holds the journal" : "the gateway key is revoked";
+            return isRevoked()
+                    ? "the gateway key is revoked"
+                    : Objects.requireNonNullElse(
+                            unattributedEntries.describeRefusal(), "this instance holds the journal");
         }
         if (link.getGateway() != null) {
             return "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;
@@ -182,10 +215,12 @@ final class Session implements AutoCloseable {
         if (fence.isTagFinal()) {
             confirmedEndSequence = Math.max(confirmedEndSequence, counters.fenceEndSequence);
         }
-        return Math.max(
-                confirmedEndSequence,
-                Math.min(table.getLowestSequence(), counters.nextSequence)
-                        + context.limits().minReservedCount());
+        long lowestSequence = Math.min(table.getLowestSequence(), counters.nextSequence);
+        long endSequence =
+                Math.max(confirmedEndSequence, lowestSequence + context.limits().minReservedCount());
+        return fence.mayBeShared()
+                ? Math.min(endSequence, Math.max(lowestSequence, counters.fenceEndSequence) + 1)
+                : endSequence;
     }
 
     /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
@@ -209,8 +244,14 @@ final class Session implements AutoCloseable {
         try {
             return link.takeReceipts(maxCount);
         } catch (ClientException error) {
-            // The history of an active session is older than its rows, so the next session's discovery decides.
-            if (error.getCode() == ErrorCode.PRUNED && (phase == Phase.ACTIVE || skipPrunedReceipts(history))) {
+            if (error.getCode() == ErrorCode.PRUNED && link.isKeyRevoked()) {
+                isRevocationPruned = true;
+                recordPrunedKeys(table.listKeys());
+                return List.of();
+            }
+            // If history ends before the pruned receipt, the next session's discovery decides.
+            if (error.getCode() == ErrorCode.PRUNED
+                    && (counters.nextOrdinal >= history.nextOrdinal() || skipPrunedReceipts(history))) {
                 journal.commitChanges();
                 throw new ClientException(
                         ErrorCode.UNAVAILABLE, error.getError().getMessage());
@@ -219,14 +260,14 @@ final class Session implements AutoCloseable {
         }
     }
 
-    /** Whether pending rows account for every receipt up to the end of history. */
+    /** Whether signed pending rows account for every receipt up to the end of history. */
     private boolean canSkipReceipts(GatewayStart history) {
         long missingCount = history.nextOrdinal() - counters.nextOrdinal;
         return missingCount > 0
                 && missingCount
                         == listDecidedKeys(history).size()
                                 + listTaggedKeys(history).size()
-                && history.nextSequence() <= counters.nextSequence;
+                && history.nextSequence() <= Math.min(counters.nextSequence, counters.signableEndSequence);
     }
 
     private List<PendingKey> listDecidedKeys(GatewayStart history) {
@@ -241,23 +282,36 @@ final class Session implements AutoCloseable {
                 .toList();
     }
 
-    /** Continues at the end of history if {@link #canSkipReceipts}. The outcomes of those rows stay unknown. */
+    /** Continues at the end of history if this journal has signed every missing number. The outcomes of those rows stay unknown. */
     private boolean skipPrunedReceipts(GatewayStart history) throws SQLException {
         if (!canSkipReceipts(history)) {
-            return false;
+            if (history.nextOrdinal() <= counters.nextOrdinal
+                    || history.nextSequence() > counters.ownFenceEndSequence) {
+                return false;
+            }
+            // If the journal is a copy, another instance's instruction may have taken a number of the fence.
+            unattributedEntries.recordEntry(history.nextOrdinal() - 1, System.currentTimeMillis());
+            counters.displacedEndSequence = counters.nextSequence;
         }
-        List<PendingKey> decidedKeys = listDecidedKeys(history);
         List<PendingKey> taggedKeys = listTaggedKeys(history);
         taggedKeys.forEach(pending -> pending.hasOpenKeyTag = false);
         journal.updatePendingRows(taggedKeys.stream().map(PendingKey::toRow).toList());
+        recordPrunedKeys(listDecidedKeys(history));
+        counters.nextOrdinal = history.nextOrdinal();
+        return true;
+    }
+
+    private void recordPrunedKeys(List<PendingKey> decidedKeys) throws SQLException {
+        for (PendingKey pending : decidedKeys) {
+            table.removeKey(pending);
+            pending.failWaiters("the validators have pruned the key's receipt");
+        }
         journal.removePendingRows(
                 decidedKeys.stream().map(pending -> pending.binding.sequence()).toList());
         journal.addOutcomes(decidedKeys.stream()
                 .map(pending -> new OutcomeRow(pending.binding, null, false))
                 .toList());
-        counters.nextOrdinal = history.nextOrdinal();
         LOGGER.warn("The validators no longer retain the receipts of key_count={} pending keys", decidedKeys.size());
-        return true;
     }
 
     private static boolean isFinal(long sequence, GatewayStart history) {
@@ -294,6 +348,9 @@ final class Session implements AutoCloseable {
                 } else if (pending.isDisplaced && leaf.kind() == EntryKind.REVOCATION) {
                     pending.failWaiters("another instance may have decided the key; submit it again");
                 } else {
+                    if (leaf.kind() == EntryKind.INSTRUCTION) {
+                        fence.recordInstruction(leaf.sequence());
+                    }
                     pending.completeWaiters(receipt);
                     outcomes.add(new OutcomeRow(pending.binding, receipt, false));
                 }
@@ -323,6 +380,11 @@ final class Session implements AutoCloseable {
         PendingKey pending = table.findBySequence(leaf.sequence());
         boolean isForeign = pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
         if (phase != Phase.ACTIVE) {
+            if ((leaf.isExpiry() || Tags.isUntaggedCancellation(leaf))
+                    && (pending == null || isForeign)
+                    && !fence.mayBeOwnCancellation(leaf, pending != null, history)) {
+                unattributedEntries.recordForeignCancellation(receipt);
+            }
             fence.recordEntry(leaf, isForeign, history);
         } else if (isForeign) {
             throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()

@@ -1,7 +1,9 @@
 package org.nauset.gateway;
 
+import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.gateway.GatewaySettings;
@@ -27,10 +29,17 @@ record SessionContext(
      * @param minReservedCount an instance may always sign this many numbers from its lowest open one
      * @param discoveryTimeout bounds one attempt to find the end of the key's history
      * @param journalTimeout an instance whose database has not answered for this long refuses requests
+     * @param fencePadding draws the count of further numbers in a fence without a tag
      */
-    record Limits(int maxPendingSpan, int minReservedCount, Duration discoveryTimeout, Duration journalTimeout) {
+    record Limits(
+            int maxPendingSpan,
+            int minReservedCount,
+            Duration discoveryTimeout,
+            Duration journalTimeout,
+            IntSupplier fencePadding) {
         /** The span is 3 s at 10,000 per second. The journal's timeout is below that of a standby's takeover. */
-        static final Limits DEFAULTS = new Limits(32_768, 64, Duration.ofSeconds(60), Duration.ofSeconds(4));
+        static final Limits DEFAULTS = new Limits(
+                32_768, 64, Duration.ofSeconds(60), Duration.ofSeconds(4), () -> new SecureRandom().nextInt(1024));
     }
 
     Journal openJournal(Database database, boolean mayCreate, Runnable progressHandler) throws SQLException {

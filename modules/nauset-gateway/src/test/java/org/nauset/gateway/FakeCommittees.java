@@ -6,6 +6,9 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 /** A committee whose version and limits a test changes. The fake validators check none of them. */
 final class FakeCommittees implements CommitteeSource {
     volatile int protocolVersion = Committee.NEWEST_PROTOCOL_VERSION;
+    /** The blocks up to this height were ordered before protocol version 3. */
+    volatile long lastUntaggedHeight;
+
     volatile int maxPayloadBytes;
     volatile int sequenceWindow;
     volatile boolean isCurrent = true;
@@ -36,6 +39,11 @@ final class FakeCommittees implements CommitteeSource {
                 base.maxGatewaysPerMember(),
                 base.maxReadersPerMember());
         return new Committee(first.epoch(), protocolVersion, parameters, first.members(), first.nextMemberIndex());
+    }
+
+    @Override
+    public int getProtocolVersion(long height) {
+        return height <= lastUntaggedHeight ? Committee.EXPIRY_PROTOCOL_VERSION : protocolVersion;
     }
 
     @Override

@@ -45,6 +45,7 @@ abstract class GatewayFixture {
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration discoveryTimeout = FakeCluster.TIMEOUT;
     Duration journalTimeout = FakeCluster.TIMEOUT;
+    int fencePaddingCount;
     private final List<DurableGateway> gateways = new ArrayList<>();
 
     /** Equal names give the same journal within one test. */
@@ -108,6 +109,13 @@ abstract class GatewayFixture {
         assertRefused(gateway.find("unknown"), ErrorCode.NOT_FOUND);
     }
 
+    static void assertAmbiguous(DurableGateway gateway, int index) {
+        assertThatThrownBy(() -> waitForResult(gateway.submit("k" + index, createPayload(index))))
+                .cause()
+                .isInstanceOf(AmbiguousKeyException.class)
+                .hasMessageContaining("cannot attribute");
+    }
+
     static void assertRefused(CompletableFuture<?> reply, ErrorCode expectedCode) {
         assertThatThrownBy(() -> waitForResult(reply))
                 .isInstanceOfSatisfying(
@@ -128,13 +136,15 @@ abstract class GatewayFixture {
     }
 
     SessionContext createContext(JournalSettings journal, Credentials credentials) {
+        int paddingCount = fencePaddingCount;
         return new SessionContext(
                 cluster.getContext(),
                 credentials,
                 gatewaySettings,
                 journal,
                 committees,
-                new SessionContext.Limits(MAX_PENDING_SPAN, MIN_RESERVED_COUNT, discoveryTimeout, journalTimeout));
+                new SessionContext.Limits(
+                        MAX_PENDING_SPAN, MIN_RESERVED_COUNT, discoveryTimeout, journalTimeout, () -> paddingCount));
     }
 
     static JournalSettings addFaults(JournalSettings journal, FaultyDatabase.Faults faults) {

@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
-import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 class SqliteGatewayTest extends DurableGatewayContract {
@@ -77,33 +82,71 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @Test
-    @ExpectedToFail("before protocol version 3, a cancellation's entry cannot name its key")
-    void cancelledKeyOfALostJournalStaysCancelledInProtocolVersion2() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+    @ExpectedToFail("a receipt has only the payload's digest, and a gateway key cannot read the payload")
+    void lostReferenceKeyRefusesAnotherPayload() throws Exception {
         DurableGateway first = openActiveGateway("a");
-        setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, 1);
-        waitForResult(first.cancel("k0"));
-        endCensorship(first);
-        openActiveGateway("a").close();
+        payKeys(first, 0, 1);
+        first.close();
 
-        waitForOutcome(openActiveGateway("empty").submit("k0", createPayload(0)));
-        assertOrderedOnce(0);
+        DurableGateway second = openActiveGateway("empty");
+        assertThatThrownBy(() ->
+                        waitForResult(second.submit("k0", Bytes.wrap("k0 = 2".getBytes(StandardCharsets.US_ASCII)))))
+                .hasCauseInstanceOf(KeyConflictException.class);
     }
 
     @Test
     @ExpectedToFail("a pruned entry under a fenced number may be the payment of a lost key")
-    void journalThatWasKilledDuringItsFenceOpensAfterPruning() throws Exception {
-        setBehavior(Behavior.CENSOR);
-        startTimeout = Duration.ZERO;
-        DurableGateway first = openGateway(getJournal("a"), 0);
-        FakeCluster.waitUntil(() -> first.getStatus().gateway() != null);
-        endCensorship(first);
+    void journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning() throws Exception {
+        interruptFence("a");
         FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(0));
         pruneHistory();
 
-        startTimeout = FakeCluster.TIMEOUT;
         payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void instanceThatIsCutOffWhileItsEntriesArePrunedResumes(boolean isActive) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        int entryCount = cluster.getLedger().getEntries().size();
+        if (!isActive) {
+            first.close();
+        }
+        setBehavior(Behavior.WITHHOLD);
+        DurableGateway gateway = isActive ? first : openFencingGateway("a");
+        if (isActive) {
+            submitKeys(gateway, 1, 1);
+        }
+        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() > entryCount);
+        pruneHistory();
+        setBehavior(Behavior.HONEST);
+
+        // Only a second session orders more than one fence.
+        FakeCluster.waitUntil(() -> gateway.waitForTermination().isDone()
+                || cluster.getLedger().getEntries().size() > entryCount + MIN_RESERVED_COUNT + 1);
+        assertThat(gateway.waitForTermination()).isNotDone();
+        waitForPhase(gateway, DurableStatus.Phase.ACTIVE);
+        payKeys(gateway, 0, 1);
+        if (isActive) {
+            payKeys(gateway, 2, 1);
+        } else {
+            assertAmbiguous(gateway, 2);
+        }
+        assertThat(listOrderedPayloads()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void orderedGatewayFinalizesTaggedKeysInTheOrderOfTheirSubmission() throws Exception {
+        gatewaySettings = gatewaySettings.withOrdered(true);
+        DurableGateway gateway = openActiveGateway("a");
+        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(0, MAX_PENDING_SPAN / 2)
+                .mapToObj(index -> gateway.submit("tagged" + index, createPayload(index)))
+                .toList();
+        assertThat(replies.stream()
+                        .map(reply -> waitForOutcome(reply).receipt().leaf().position()))
+                .isSorted();
+        assertOrderedOnce(replies.size());
     }
 
     @Test

@@ -34,6 +34,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 /** What holds on every database after the journal has lost rows. */
 abstract class StaleJournalContract extends GatewayFixture {
     private static final Bytes EQUAL_PAYLOAD = createPayload(0);
+    /** The documented command. */
+    private static final String ACCEPT_UNKNOWN_KEYS_SQL =
+            "UPDATE nauset_gateway SET unattributed_millis = 0, generation = 0";
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, MAX_PENDING_SPAN / 2})
@@ -312,17 +315,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     /** The dump holds the orphan k0, the final k1, the expired k4, the pending k2, and k3 with a requested cancellation. */
     @Test
     void journalOfFormat1OpensWhole() throws Exception {
-        Gateway earlier = cluster.openGateway(0);
-        List<Submission> history = new ArrayList<>(List.of(earlier.submit(0, createPayload(0))));
-        LongStream.rangeClosed(1, 32).forEach(sequence -> history.add(earlier.cancel(sequence)));
-        history.add(earlier.submit(33, createPayload(1)));
-        history.add(earlier.submit(34, createPayload(4), Instant.ofEpochSecond(1)));
-        history.forEach(FakeCluster::waitForOutcome);
-        earlier.close();
-        executeSql(
-                "a",
-                Resources.toString(
-                        Resources.getResource(GatewayFixture.class, getFormat1DumpName()), StandardCharsets.UTF_8));
+        restoreFormat1Journal();
 
         for (int startIndex = 0; startIndex < 2; startIndex++) {
             DurableGateway gateway = openGateway(getJournal("a").withKeyRetention(Duration.ofDays(36_500)), 0);
@@ -345,6 +338,14 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     @Test
+    void cancellationAfterABackupOfFormat1IsUnattributedInProtocolVersion3() throws Exception {
+        restoreFormat1Journal();
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(37));
+
+        assertAmbiguous(openActiveGateway("a"), 5);
+    }
+
+    @Test
     void staleJournalStopsIfItsMissingReceiptsArePruned() throws Exception {
         openActiveGateway("a").close();
         copyJournal("a", "backup");
@@ -358,12 +359,199 @@ abstract class StaleJournalContract extends GatewayFixture {
         }
     }
 
+    @Test
+    void abandonedJournalStopsIfItsReplacementsPaymentsArePruned() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, MAX_PENDING_SPAN);
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        payKeys(second, MAX_PENDING_SPAN - 1, 1);
+        second.close();
+        pruneHistory();
+
+        assertThatThrownBy(() -> openActiveGateway("a")).hasMessageContaining("no longer retain");
+        assertThat(listOrderedPayloads()).hasSize(1);
+    }
+
+    /** The journal is the same in both cases, and so is all that the validators retain. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prunedFenceRefusesOnlyUnknownKeys(boolean hasLostPayment) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        first.close();
+        long sequence = cluster.getLedger().getEntries().size();
+        interruptFence("a");
+        Gateway validator = cluster.openGateway(0);
+        FakeCluster.waitForOutcome(
+                hasLostPayment ? validator.submit(sequence, createPayload(1)) : validator.cancel(sequence));
+        validator.close();
+        pruneHistory();
+
+        DurableGateway second = openActiveGateway("a");
+        payKeys(second, 0, 1);
+        assertAmbiguous(second, 1);
+        if (!hasLostPayment) {
+            executeSql("a", ACCEPT_UNKNOWN_KEYS_SQL);
+            waitForResult(submitUntilAccepted(second, 1).outcome());
+        }
+        assertOrderedOnce(2);
+    }
+
+    @Test
+    void prunedFenceSignsNoRowThatAnotherJournalMayHavePaid() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, MAX_PENDING_SPAN);
+        closeConnections(first);
+        interruptFence("a");
+        DurableGateway second = openActiveGateway("replica");
+        payKeys(second, MAX_PENDING_SPAN - 1, 1);
+        second.close();
+        pruneHistory();
+
+        assertAmbiguous(openActiveGateway("a"), MAX_PENDING_SPAN - 1);
+        assertThat(listOrderedPayloads()).hasSize(1);
+    }
+
+    @Test
+    void journalAnswersKnownKeysAfterItsRevocationIsPruned() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 1, 1);
+        endCensorship(first);
+        revokeKey(cluster.getGatewayCredentials(0));
+        pruneHistory();
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway gateway = openActiveGateway("a");
+            payKeys(gateway, 0, 1);
+            assertRefused(gateway.find("k1"), ErrorCode.PRUNED);
+            assertRefused(gateway.submit("k2", createPayload(2)), ErrorCode.PRUNED);
+            gateway.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cancellation", "cancellation of a saved row", "expiry"})
+    void lostUntaggedOutcomeRefusesUnknownKeysForTheRetention(String lostOutcome) throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        executeBackup("a", "backup");
+        payKeys(first, 1, 1);
+        boolean isExpiry = lostOutcome.equals("expiry");
+        setBehavior(Behavior.CENSOR);
+        waitForResult(first.submit("k2", createPayload(2), isExpiry ? Instant.ofEpochSecond(1) : null));
+        String backupName = lostOutcome.endsWith("saved row") ? "later" : "backup";
+        executeBackup("a", "later");
+        if (!isExpiry) {
+            waitForResult(first.cancel("k2"));
+        }
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("a");
+        Outcome outcome = waitForOutcome(second.find("k2"));
+        assertThat(outcome.status()).isEqualTo(isExpiry ? Outcome.Status.EXPIRED : Outcome.Status.CANCELLED);
+        second.close();
+        // Only the key's own entry is from before the activation.
+        committees.lastUntaggedHeight = outcome.receipt().checkpoint().header().height();
+        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway restored = openActiveGateway(backupName);
+            assertAmbiguous(restored, 2);
+            payKeys(restored, 0, 2);
+            restored.close();
+        }
+        assertOrderedOnce(2);
+        executeSql(
+                backupName,
+                "UPDATE nauset_gateway SET unattributed_millis = unattributed_millis - "
+                        + JournalSettings.DEFAULT_KEY_RETENTION.plusDays(1).toMillis());
+        payKeys(openActiveGateway(backupName), 2, 1);
+    }
+
+    @Test
+    void restoreWithoutALostCancellationAcceptsNewKeysInProtocolVersion2() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        fencePaddingCount = 3;
+        interruptFence("a");
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(1));
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "backup");
+        payKeys(first, 0, 2);
+        first.close();
+
+        payKeys(openActiveGateway("backup"), 0, 4);
+        assertOrderedOnce(4);
+    }
+
+    @Test
+    void shorterOfTwoUntaggedFencesAdmitsNoKey() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        setBehavior(Behavior.CENSOR);
+        DurableGateway first = openFencingGateway("a");
+        fencePaddingCount = 1;
+        openFencingGateway("b");
+        setBehavior(Behavior.HONEST);
+
+        waitUntil(() -> first.getStatus().detail().matches(".*(another process has used|cannot attribute).*"));
+    }
+
+    @Test
+    void sessionWithoutATagSignsOneRowUntilItsFirstPayment() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway gateway = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(gateway, 0, MIN_RESERVED_COUNT);
+        assertThat(countSignedKeys(gateway, "k0")).isOne();
+        setBehavior(Behavior.HONEST);
+        payAndCommitKeys(gateway, MIN_RESERVED_COUNT);
+
+        setBehavior(Behavior.CENSOR);
+        submitKeys(gateway, MIN_RESERVED_COUNT, MIN_RESERVED_COUNT);
+        assertThat(countSignedKeys(gateway, "k0")).isEqualTo(MIN_RESERVED_COUNT);
+    }
+
     /** Copies a journal that is open and idle. */
     abstract void executeBackup(String sourceName, String targetName) throws Exception;
 
     void pruneHistory() {
         int endPosition = cluster.getLedger().getEntries().size();
         cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(endPosition));
+    }
+
+    private void restoreFormat1Journal() throws Exception {
+        Gateway earlier = cluster.openGateway(0);
+        List<Submission> history = new ArrayList<>(List.of(earlier.submit(0, createPayload(0))));
+        LongStream.rangeClosed(1, 32).forEach(sequence -> history.add(earlier.cancel(sequence)));
+        history.add(earlier.submit(33, createPayload(1)));
+        history.add(earlier.submit(34, createPayload(4), Instant.ofEpochSecond(1)));
+        history.forEach(FakeCluster::waitForOutcome);
+        earlier.close();
+        executeSql(
+                "a",
+                Resources.toString(
+                        Resources.getResource(GatewayFixture.class, getFormat1DumpName()), StandardCharsets.UTF_8));
+    }
+
+    /** Returns once the instance has signed its fence. */
+    DurableGateway openFencingGateway(String journalName) throws Exception {
+        startTimeout = Duration.ZERO;
+        DurableGateway gateway = openGateway(getJournal(journalName), 0);
+        startTimeout = FakeCluster.TIMEOUT;
+        waitUntil(() -> gateway.getStatus().gateway() != null);
+        return gateway;
+    }
+
+    /** Leaves the journal with a fence of which nothing is ordered. */
+    void interruptFence(String journalName) throws Exception {
+        setBehavior(Behavior.CENSOR);
+        endCensorship(openFencingGateway(journalName));
     }
 
     private static int countSignedKeys(DurableGateway gateway, String pendingKey) {

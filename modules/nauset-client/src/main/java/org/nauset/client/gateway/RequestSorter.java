@@ -23,11 +23,14 @@ final class RequestSorter {
 
     /** Adds requests, and returns those that wait for no lower number any more. */
     List<Request> sortRequests(List<Request> requests, long nowMillis) {
-        requests.forEach(request -> waitingRequests
-                .computeIfAbsent(request.instruction().sequence, sequence -> new ArrayList<>(1))
-                .add(request));
-        long previousSequence = nextSequence;
         List<Request> released = new ArrayList<>();
+        for (Request request : requests) {
+            List<Request> waiting =
+                    waitingRequests.computeIfAbsent(request.instruction().sequence, sequence -> new ArrayList<>(1));
+            // A cancellation is not flagged ordered, so it waits only for an earlier request of its own number.
+            (request.isCancellation() && waiting.isEmpty() ? released : waiting).add(request);
+        }
+        long previousSequence = nextSequence;
         while (!waitingRequests.isEmpty()
                 && (waitingRequests.firstKey() <= nextSequence || nowMillis >= deadlineMillis)) {
             recordSequence(waitingRequests.firstKey());

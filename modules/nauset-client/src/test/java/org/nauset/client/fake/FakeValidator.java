@@ -268,6 +268,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         addStream(responses, () -> {
             while (nextOrdinal.get() < receipts.size()) {
                 Receipt first = receipts.get(nextOrdinal.intValue());
+                if (first.leaf().position() < firstRetainedPosition) {
+                    nextOrdinal.set(Long.MAX_VALUE);
+                    responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test")));
+                    return;
+                }
                 List<Receipt> batch = receipts.subList(nextOrdinal.intValue(), receipts.size()).stream()
                         .takeWhile(receipt -> receipt.checkpoint().equals(first.checkpoint()))
                         .limit(ApiMessages.MAX_BATCH_RECEIPTS)

@@ -76,7 +76,7 @@ public final class Journal {
                 "UPDATE nauset_gateway SET generation = ? WHERE id = 1 AND " + database.getDurabilityCondition(),
                 random.nextLong());
         if (readFormatVersion(owner) < JournalSchema.FORMAT_VERSION) {
-            schema.migrateTables(owner.maxPendingSpan());
+            schema.migrateTables(owner.maxPendingSpan(), JournalCounters.FORMAT_1_FENCE_END);
         }
         statements.queryRows(
                 "SELECT *, " + database.getRowVersionExpression() + " AS row_version FROM nauset_gateway WHERE id = 1",
@@ -101,6 +101,17 @@ public final class Journal {
         counters.fenceEndSequence = Math.max(counters.fenceEndSequence, endSequence);
         counters.nextSequence = Math.max(counters.nextSequence, endSequence);
         hasChanges = true;
+    }
+
+    public void extendSignableRange(long endSequence) {
+        hasChanges |= endSequence > counters.signableEndSequence;
+        counters.signableEndSequence = Math.max(counters.signableEndSequence, endSequence);
+    }
+
+    /** From now on, an untagged cancellation below the fence's end counts as this journal's. */
+    public void confirmFence() {
+        hasChanges |= counters.ownFenceEndSequence != counters.fenceEndSequence;
+        counters.ownFenceEndSequence = counters.fenceEndSequence;
     }
 
     /**
@@ -252,7 +263,9 @@ public final class Journal {
                 ? statements.queryRows(
                         "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
                                 + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
-                                + " generation = ?" + condition + " AND " + database.getDurabilityCondition()
+                                + " signable_end_sequence = ?, own_fence_end_sequence = ?, unattributed_millis = ?,"
+                                + " unattributed_ordinal = ?, generation = ?" + condition + " AND "
+                                + database.getDurabilityCondition()
                                 + " RETURNING " + stateColumns,
                         StatementCache::readNumberPair,
                         counters.nextSequence,
@@ -263,6 +276,10 @@ public final class Journal {
                         counters.displacedEndSequence,
                         pendingCount,
                         outcomeCount,
+                        counters.signableEndSequence,
+                        counters.ownFenceEndSequence,
+                        counters.unattributedMillis,
+                        counters.unattributedOrdinal,
                         random.nextLong(),
                         generation,
                         rowVersion)
@@ -309,6 +326,10 @@ public final class Journal {
         counters.fenceEndSequence = row.getLong("fence_end_sequence");
         counters.reservedEndSequence = row.getLong("reserved_end_sequence");
         counters.displacedEndSequence = row.getLong("displaced_end_sequence");
+        counters.signableEndSequence = row.getLong("signable_end_sequence");
+        counters.ownFenceEndSequence = row.getLong("own_fence_end_sequence");
+        counters.unattributedMillis = row.getLong("unattributed_millis");
+        counters.unattributedOrdinal = row.getLong("unattributed_ordinal");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

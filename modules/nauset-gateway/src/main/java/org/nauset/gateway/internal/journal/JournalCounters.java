@@ -5,6 +5,9 @@ import org.nauset.protocol.block.Receipt;
 
 /** The journal's progress, which {@link Journal#commitChanges} saves with each transaction. */
 public final class JournalCounters {
+    /** The ownFenceEndSequence of a migrated journal, whose successor may have been an instance without tags. */
+    public static final long FORMAT_1_FENCE_END = -1;
+
     /** No instance with this journal has signed this sequence number or a higher one. */
     public long nextSequence;
 
@@ -19,6 +22,18 @@ public final class JournalCounters {
 
     /** Another journal has replaced this one, and may have paid the keys of the pending rows below this number. */
     public long displacedEndSequence;
+
+    /** No row has been signed from this number on. The fence of any other copy of the journal ends above it. */
+    public long signableEndSequence;
+
+    /** The fence's end when the journal last accounted for every number that was final at its session's start. */
+    public long ownFenceEndSequence;
+
+    /** By when the newest entry that may be any lost key's outcome was final; 0 without one. */
+    public long unattributedMillis;
+
+    /** That entry's ordinal. */
+    public long unattributedOrdinal;
 
     /** The receipt of the gateway's revocation. */
     public @Nullable Receipt revocation;

@@ -38,6 +38,10 @@ public final class JournalSchema {
     private static final List<String> ADD_FORMAT_2 = List.of(
             "ALTER TABLE nauset_gateway ADD reserved_end_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD displaced_end_sequence BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD signable_end_sequence BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD own_fence_end_sequence BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD unattributed_millis BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD unattributed_ordinal BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_pending ADD has_open_key_tag BOOLEAN NOT NULL DEFAULT FALSE",
@@ -68,20 +72,22 @@ public final class JournalSchema {
         }
         statements.updateRows(
                 "INSERT INTO nauset_gateway VALUES (1, 1, ?, '', 0, 0, ?, 0, ?)", owner, firstOrdinal, new byte[0]);
-        migrateTables(0);
+        migrateTables(0, 0);
     }
 
     /** @param reservedCount how many numbers above its next one an instance of format 1 may have signed */
-    void migrateTables(int reservedCount) throws SQLException {
+    void migrateTables(int reservedCount, long ownFenceEndSequence) throws SQLException {
         long outcomeCount = countOutcomes();
         for (String sql : ADD_FORMAT_2) {
             statements.updateRows(sql);
         }
         statements.updateRows(
                 "UPDATE nauset_gateway SET format_version = ?, reserved_end_sequence = next_sequence + ?,"
+                        + " signable_end_sequence = next_sequence, own_fence_end_sequence = ?,"
                         + " pending_count = (SELECT count(*) FROM nauset_pending), outcome_count = ?",
                 FORMAT_VERSION,
                 reservedCount,
+                ownFenceEndSequence,
                 outcomeCount);
     }
 

@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Digest;
 import org.postgresql.Driver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A journal in the connection's current schema. The active instance holds an advisory lock in the one session through which
@@ -27,6 +29,7 @@ import org.postgresql.Driver;
  * free one once all holders are silent. The journal's generation number fences those.
  */
 public final class PostgresDatabase implements Database {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PostgresDatabase.class);
     private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(250);
     /** A power of two. */
@@ -86,6 +89,10 @@ public final class PostgresDatabase implements Database {
         BitSet takenSlots = new BitSet();
         for (LockHolder holder : holders) {
             takenSlots.set(holder.slot());
+            LOGGER.warn(
+                    "Ending the silent database session with process_id={}. If that server process froze while"
+                            + " writing, no instance becomes active until it resumes or is killed.",
+                    holder.processId());
             // This ends a transaction that a frozen client has left open.
             queryValue("SELECT pg_terminate_backend(" + holder.processId() + ")");
         }

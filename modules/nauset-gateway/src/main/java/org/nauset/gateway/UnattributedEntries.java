@@ -1,0 +1,66 @@
+package org.nauset.gateway;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.journal.JournalCounters;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.genesis.Committee;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the newest entry that may be the outcome of any lost key. For the key retention after it, an unknown key cannot be told
+ * from a retry. Only the journal's thread uses it.
+ */
+final class UnattributedEntries {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UnattributedEntries.class);
+    /** A block's time can precede its finality by a whole outage. */
+    private static final Duration MAX_OUTAGE = Duration.ofDays(7);
+
+    private final SessionContext context;
+    private final JournalCounters counters;
+
+    UnattributedEntries(SessionContext context, JournalCounters counters) {
+        this.context = context;
+        this.counters = counters;
+    }
+
+    /** Gets each expiry and untagged cancellation that is not this journal's. Those of an instance with tags are attributed, or end no key. */
+    void recordForeignCancellation(Receipt receipt) {
+        BlockHeader header = receipt.checkpoint().header();
+        if (counters.ownFenceEndSequence == JournalCounters.FORMAT_1_FENCE_END
+                || context.committees().getProtocolVersion(header.height()) < Committee.TAG_PROTOCOL_VERSION) {
+            recordEntry(
+                    receipt.leaf().ordinal(),
+                    Math.min(System.currentTimeMillis(), header.timestampMillis() + MAX_OUTAGE.toMillis()));
+        }
+    }
+
+    /** @param finalMillis the entry was final by this time */
+    void recordEntry(long ordinal, long finalMillis) {
+        if (finalMillis > counters.unattributedMillis) {
+            boolean wasRefusing = describeRefusal() != null;
+            counters.unattributedOrdinal = ordinal;
+            counters.unattributedMillis = finalMillis;
+            if (!wasRefusing && describeRefusal() != null) {
+                LOGGER.warn("{}; see \"Unattributed entries\" in docs/durable-gateway.md", describeRefusal());
+            }
+        }
+    }
+
+    /** Returns null if unknown keys are accepted. */
+    @Nullable
+    String describeRefusal() {
+        if (counters.unattributedMillis == 0) {
+            return null;
+        }
+        Instant endTime =
+                Instant.ofEpochMilli(counters.unattributedMillis).plus(context.journalSettings().keyRetention);
+        return Instant.now().isAfter(endTime)
+                ? null
+                : "unknown keys are refused until " + endTime + ", because the journal cannot attribute the entry with"
+                        + " ordinal=" + counters.unattributedOrdinal + ", which may be a lost key's outcome";
+    }
+}

@@ -21,24 +21,42 @@ export interface CursorSource {
 /**
  * Every quorum has an honest signer of each receipt, so its highest proven ordinal follows all earlier receipts. A
  * receipt does not show that the lower sequence numbers are final, so the cursor is the (f + 1)-th highest among a
- * quorum that has reached that ordinal, which lies between two honest answers.
+ * quorum that has reached that ordinal, which lies between two honest answers. If the receipt is pruned, f + 1
+ * validators that have reached the ordinal prove it.
  */
 export async function findCursor(sources: Promise<CursorSource>[], signal: AbortSignal): Promise<GatewayCursor> {
-  const provenOrdinals = await waitForQuorum(sources.map(async (source) => requestProvenOrdinal(await source)));
-  const minOrdinal = selectDescending(provenOrdinals, 0);
-  const cursors = await waitForQuorum(sources.map(async (source) => waitForOrdinal(await source, minOrdinal, signal)));
+  const faultBound = computeFaultBound(sources.length);
+  const quorumSize = sources.length - faultBound;
+  const requestCursors = (minOrdinal: bigint) =>
+    sources.map(async (source) => waitForOrdinal(await source, minOrdinal, signal));
+  const confirmations = new Map<bigint, Promise<GatewayCursor[]>>();
+  const confirmOrdinal = (ordinal: bigint) => {
+    const confirmation = confirmations.get(ordinal) ?? waitForResults(requestCursors(ordinal), faultBound + 1);
+    confirmations.set(ordinal, confirmation);
+    return confirmation;
+  };
+  const provenOrdinals = await waitForResults(
+    sources.map(async (source) => requestProvenOrdinal(await source, confirmOrdinal)),
+    quorumSize,
+  );
+  const cursors = await waitForResults(requestCursors(selectDescending(provenOrdinals, 0)), quorumSize);
   const selectValue = (field: keyof GatewayCursor) =>
     selectDescending(
       cursors.map((cursor) => cursor[field]),
-      computeFaultBound(sources.length),
+      faultBound,
     );
   return { sequence: selectValue("sequence"), ordinal: selectValue("ordinal") };
 }
 
-async function requestProvenOrdinal(source: CursorSource): Promise<bigint> {
+async function requestProvenOrdinal(
+  source: CursorSource,
+  confirmOrdinal: (ordinal: bigint) => Promise<unknown>,
+): Promise<bigint> {
   const { ordinal } = await source.requestCursor();
-  // A pruned receipt is so old that every current validator reports it.
-  return ordinal > 0n && (await source.proveOrdinal(ordinal - 1n)) ? ordinal : 0n;
+  if (ordinal > 0n && !(await source.proveOrdinal(ordinal - 1n))) {
+    await confirmOrdinal(ordinal);
+  }
+  return ordinal;
 }
 
 async function waitForOrdinal(source: CursorSource, minOrdinal: bigint, signal: AbortSignal): Promise<GatewayCursor> {
@@ -50,17 +68,17 @@ async function waitForOrdinal(source: CursorSource, minOrdinal: bigint, signal: 
   return cursor;
 }
 
-/** Resolves with the first n - f results, or rejects with a proven revocation or the first of over f errors. */
-function waitForQuorum<Result>(requests: Promise<Result>[]): Promise<Result[]> {
-  const faultBound = computeFaultBound(requests.length);
+/** Resolves with the first resultCount results. Rejects with a proven revocation, or the first error if too many fail. */
+function waitForResults<Result>(requests: Promise<Result>[], resultCount: number): Promise<Result[]> {
+  const maxErrorCount = requests.length - resultCount;
   const results: Result[] = [];
   const errors: unknown[] = [];
   return new Promise((resolve, reject) => {
     for (const request of requests) {
       request.then(
-        (result) => results.push(result) === requests.length - faultBound && resolve([...results]),
+        (result) => results.push(result) === resultCount && resolve([...results]),
         (error) =>
-          error instanceof RevokedError ? reject(error) : errors.push(error) > faultBound && reject(errors[0]),
+          error instanceof RevokedError ? reject(error) : errors.push(error) > maxErrorCount && reject(errors[0]),
       );
     }
   });

@@ -166,7 +166,9 @@ const LYING_STATE: ServerState = { cursors: [[FALSE_SEQUENCE, FALSE_SEQUENCE]] }
 const EMPTY_STATE: ServerState = { cursors: [[0n, 0n]] };
 
 test("ignores a false cursor from one validator", async (context) => {
-  assert.deepEqual(await getCursor(context, { 0: EMPTY_STATE, 2: EMPTY_STATE, 3: LYING_STATE }), {
+  // The first answer needs no receipt, which puts the liar into the quorum.
+  const lyingState: ServerState = { cursors: [[FALSE_SEQUENCE, 0n], ...LYING_STATE.cursors] };
+  assert.deepEqual(await getCursor(context, { 0: EMPTY_STATE, 2: EMPTY_STATE, 3: lyingState }), {
     sequence: 0n,
     ordinal: 0n,
   });

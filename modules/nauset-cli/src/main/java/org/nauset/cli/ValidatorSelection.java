@@ -19,6 +19,7 @@ public final class ValidatorSelection {
     /** Returns the distinct requestedIndexes, which may name former members; or if there is none, all current members. */
     public static List<Integer> selectValidators(
             ClientContext context, Credentials credentials, List<Integer> requestedIndexes) {
+        requestedIndexes.forEach(index -> UsageException.checkOptionRange("validator", index, 0, Integer.MAX_VALUE));
         if (requestedIndexes.isEmpty()
                 || Collections.max(requestedIndexes) >= context.getCommittee().nextMemberIndex()) {
             updateCommittee(context, credentials);

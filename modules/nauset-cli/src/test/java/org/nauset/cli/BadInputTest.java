@@ -78,9 +78,15 @@ class BadInputTest {
                         runCommand("submit", config, "--timeout-seconds=0").assertFailure("timeout_seconds=0"),
                         runCommand("export", config, "--to=1", "--to-time=2027-01-01T00:00:00Z")
                                 .assertFailure("expected either"),
+                        runCommand("export", config, "--from=-1").assertFailure("from=-1"),
+                        runCommand("export", config, "--to=-1").assertFailure("to=-1"),
+                        runCommand("export", config, "--from=2", "--to=1").assertFailure("from=2"),
+                        runCommand("status", config, "--validator=-1").assertFailure("validator=-1"),
+                        runCommand("receipt", "get", config, "--gateway=xy", "--sequence=0")
+                                .assertFailure("gateway=xy"),
                         runCommand("tail", "--config=absent.toml", "--from=0").assertFailure("absent.toml")))
                 .extracting(CommandResult::exitCode)
-                .containsExactly(2, 2, 2, 1);
+                .containsExactly(2, 2, 2, 2, 2, 2, 2, 2, 1);
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.cli.UsageException;
 import org.nauset.cli.ceremony.dkg.Announcement;
 import org.nauset.cli.ceremony.dkg.CeremonyResult;
 import org.nauset.cli.ceremony.dkg.DealerStatus;
@@ -181,7 +181,7 @@ public final class CeremonyCommand {
 
         Bytes parseDigest() {
             if (!digest.matches("\\p{XDigit}{64}")) {
-                throw new CommandException("genesis_digest=" + digest + "; expected 64 hexadecimal digits");
+                throw new UsageException("genesis_digest=" + digest + "; expected 64 hexadecimal digits");
             }
             return Bytes.parseHex(digest);
         }

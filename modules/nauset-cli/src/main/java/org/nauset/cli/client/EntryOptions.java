@@ -2,7 +2,6 @@ package org.nauset.cli.client;
 
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
 import org.nauset.cli.UsageException;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
@@ -41,7 +40,7 @@ public final class EntryOptions {
             throw new UsageException("expected either --position, or --gateway and --sequence");
         }
         if (!gatewayId.matches("[0-9a-fA-F]{64}")) {
-            throw new CommandException("gateway=" + gatewayId + "; expected 64 hexadecimal digits");
+            throw new UsageException("gateway=" + gatewayId + "; expected 64 hexadecimal digits");
         }
         return sequenceLookup.findEntry(
                 Digest.decode(Bytes.parseHex(gatewayId)),

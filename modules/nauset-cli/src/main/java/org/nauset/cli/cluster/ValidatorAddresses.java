@@ -2,7 +2,7 @@ package org.nauset.cli.cluster;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.nauset.cli.CommandException;
+import org.nauset.cli.UsageException;
 import org.nauset.protocol.file.NetworkAddress;
 
 /** The three addresses of one validator of a test cluster. The genesis file holds the first two. */
@@ -15,7 +15,7 @@ public record ValidatorAddresses(
     public static List<ValidatorAddresses> assignAddresses(int validatorCount, List<String> hosts, int basePort) {
         int maxBasePort = NetworkAddress.MAX_PORT + 1 - PORTS_PER_VALIDATOR * validatorCount;
         if (basePort < 1 || basePort > maxBasePort) {
-            throw new CommandException("basePort=%s; expected 1 to %s for validatorCount=%s"
+            throw new UsageException("basePort=%s; expected 1 to %s for validatorCount=%s"
                     .formatted(basePort, maxBasePort, validatorCount));
         }
         return IntStream.range(0, validatorCount)

@@ -4,10 +4,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import org.nauset.cli.CommandException;
 import org.nauset.cli.EpochsOption;
 import org.nauset.cli.KeyFiles;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.UsageException;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
@@ -49,7 +49,7 @@ public final class ClientCommand {
         ClientRole role = switch (roleName) {
             case "gateway" -> ClientRole.GATEWAY;
             case "reader" -> ClientRole.READER;
-            default -> throw new CommandException("role=" + roleName + "; expected gateway or reader");
+            default -> throw new UsageException("role=" + roleName + "; expected gateway or reader");
         };
         Genesis genesis = GenesisFile.read(sourceGenesisFile);
         EpochChain epochs = epochsOption.readEpochs(genesis);

@@ -113,9 +113,7 @@ public final class ExportCommand implements Runnable {
 
     @Override
     public void run() {
-        if ((fromPosition != null && fromTime != null) || (toPosition != null && toTime != null)) {
-            throw new UsageException("expected either a position or a time for each end of the range");
-        }
+        checkRangeOptions();
         if (configFile != null && genesisFile == null && directories.isEmpty()) {
             ClientConfig config = ClientConfig.read(configFile);
             try (ClientContext context = ClientContext.open(config)) {
@@ -145,6 +143,21 @@ public final class ExportCommand implements Runnable {
         }
     }
 
+    private void checkRangeOptions() {
+        if ((fromPosition != null && fromTime != null) || (toPosition != null && toTime != null)) {
+            throw new UsageException("expected either a position or a time for each end of the range");
+        }
+        if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
+            throw new UsageException("from-time=" + fromTime + "; expected at most to-time=" + toTime);
+        }
+        long maxFromPosition = toPosition == null
+                ? Long.MAX_VALUE
+                : UsageException.checkOptionRange("to", toPosition, 0, Long.MAX_VALUE);
+        if (fromPosition != null) {
+            UsageException.checkOptionRange("from", fromPosition, 0, maxFromPosition);
+        }
+    }
+
     private void selectMember(String nameOrIndex, EpochChain epochs, ToIntBiFunction<List<Member>, String> finder) {
         int index = finder.applyAsInt(listAllMembers(epochs), nameOrIndex);
         memberIndex = index;
@@ -161,9 +174,6 @@ public final class ExportCommand implements Runnable {
     }
 
     private void exportEntries(ExportSource source) {
-        if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
-            throw new UsageException("from-time=" + fromTime + "; expected at most to-time=" + toTime);
-        }
         long firstPosition = fromTime != null
                 ? source.findPosition(fromTime)
                 : Objects.requireNonNullElseGet(fromPosition, source::findFirstPosition);

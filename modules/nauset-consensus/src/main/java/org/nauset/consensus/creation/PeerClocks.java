@@ -2,28 +2,39 @@ package org.nauset.consensus.creation;
 
 import com.google.common.math.LongMath;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.unit.UnitPayload;
 
-/**
- * Estimates each validator's clock as that in its newest unit, plus the monotonic time since that unit's arrival. The estimate
- * of a correct clock is never ahead of it, and keeps advancing while its validator is silent.
- */
+/** Estimates each validator's clock from that in its newest unit, plus the monotonic time since then. */
 final class PeerClocks {
-    private record Sample(long clockMillis, long receivedMillis) {
-        long estimateClockMillis(long nowMillis) {
-            // A liar's clock may be any long.
-            return LongMath.saturatedAdd(clockMillis, nowMillis - receivedMillis);
-        }
-    }
+    /**
+     * Each offset is a wall clock minus the own monotonic time.
+     *
+     * @param arrivalOffsetMillis as if the unit had arrived without delay; never ahead of a correct clock
+     * @param agreedOffsetMillis the same, but at most the own clock's before the arrival. So the last unit of a validator that
+     *     stopped with a wrong clock confirms no later jump of the own clock
+     * @param roundOffsetMillis as if the unit had been created with the own unit of its round, which excludes a link's delay
+     */
+    private record Sample(long round, long arrivalOffsetMillis, long agreedOffsetMillis, long roundOffsetMillis) {}
 
     private final CoreContext context;
     private final UnitGraph graph;
     /** By creator. A sample outlasts its unit, which leaves the graph at the floor. */
     private final @Nullable Sample[] samples;
+    /** By round, from the floor up, the monotonic creation times of the own units. */
+    private final NavigableMap<Long, Long> createdMillis = new TreeMap<>();
+
+    /** At the newest own unit. A unit that precedes the first one may be of any age, and so confirms nothing. */
+    private long ownOffsetMillis = Long.MIN_VALUE;
 
     PeerClocks(CoreContext context, UnitGraph graph) {
         this.context = context;
@@ -31,13 +42,30 @@ final class PeerClocks {
         samples = new Sample[context.getValidatorCount()];
     }
 
-    /** Returns the estimates by creator. Without a sample, it is the epoch's start. */
-    long[] estimateClocksMillis(long ownClockMillis) {
-        long[] clocksMillis = new long[samples.length];
-        Arrays.setAll(
-                clocksMillis,
-                creator -> creator == context.getOwnIndex() ? ownClockMillis : estimateClockMillis(creator));
-        return clocksMillis;
+    /** Call once for each own unit, before the estimates. */
+    void updateSamples(long round, long ownClockMillis) {
+        createdMillis.headMap(graph.getFloor()).clear();
+        createdMillis.put(round, context.getNowMillis());
+        IntStream.range(0, samples.length).forEach(this::updateSample);
+        ownOffsetMillis = ownClockMillis - context.getNowMillis();
+    }
+
+    /** Returns the latest time that f + 1 clocks have reached. */
+    long estimateLatestMillis() {
+        return selectClockMillis(
+                Sample::arrivalOffsetMillis,
+                Long.MIN_VALUE,
+                context.cluster().getCommittee().getFaultBound() + 1);
+    }
+
+    /** Returns the latest time that a majority of the clocks has confirmed. */
+    long estimateConfirmedMillis() {
+        return selectClockMillis(Sample::agreedOffsetMillis, Long.MIN_VALUE, samples.length / 2 + 1);
+    }
+
+    /** Returns the latest time that a majority of the clocks may have reached, although some are slow or unknown. */
+    long estimatePossibleMillis() {
+        return selectClockMillis(Sample::roundOffsetMillis, Long.MAX_VALUE, samples.length / 2 + 1);
     }
 
     /** Only a unit's first envelope may displace its clock frame. */
@@ -48,21 +76,37 @@ final class PeerClocks {
                         1, unit.getPayloadBytes(), context.cluster().getParameters());
     }
 
-    private long estimateClockMillis(int creator) {
-        AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(creator), creator);
-        if (newest != null) {
-            // Of two consecutive units, one has its creator's clock.
-            AdmittedUnit previous = hasSpaceForClock(newest)
-                    ? null
-                    : graph.findFirstUnit(newest.getReference().round() - 1, creator);
-            AdmittedUnit source =
-                    previous != null && previous.getClockMillis() > newest.getClockMillis() ? previous : newest;
-            samples[creator] =
-                    new Sample(source.getClockMillis(), source.getArrival().receivedMillis());
-        }
+    private long selectClockMillis(ToLongFunction<Sample> offsetGetter, long unknownOffsetMillis, int rank) {
+        long[] offsetsMillis = Arrays.stream(samples)
+                .mapToLong(sample -> sample == null ? unknownOffsetMillis : offsetGetter.applyAsLong(sample))
+                .toArray();
+        offsetsMillis[context.getOwnIndex()] = ownOffsetMillis;
+        return Math.max(
+                context.cluster().getEpoch().startTimestampMillis(),
+                LongMath.saturatedAdd(OrderingHistory.selectMillisByRank(offsetsMillis, rank), context.getNowMillis()));
+    }
+
+    private void updateSample(int creator) {
+        long round = graph.getNewestRound(creator);
+        AdmittedUnit newest = graph.findFirstUnit(round, creator);
         Sample sample = samples[creator];
-        return sample == null
-                ? context.cluster().getEpoch().startTimestampMillis()
-                : sample.estimateClockMillis(context.getNowMillis());
+        if (newest == null || (sample != null && sample.round() == round)) {
+            return;
+        }
+        // Of two consecutive units, one has its creator's clock.
+        AdmittedUnit previous = hasSpaceForClock(newest) ? null : graph.findFirstUnit(round - 1, creator);
+        AdmittedUnit source =
+                previous != null && previous.getClockMillis() > newest.getClockMillis() ? previous : newest;
+        long receivedMillis = source.getArrival().receivedMillis();
+        Map.Entry<Long, Long> ownUnit =
+                createdMillis.ceilingEntry(source.getReference().round());
+        long roundMillis = ownUnit == null ? receivedMillis : Math.min(receivedMillis, ownUnit.getValue());
+        // A liar's clock may be any long.
+        long arrivalOffsetMillis = LongMath.saturatedSubtract(source.getClockMillis(), receivedMillis);
+        samples[creator] = new Sample(
+                round,
+                arrivalOffsetMillis,
+                Math.min(arrivalOffsetMillis, ownOffsetMillis),
+                LongMath.saturatedSubtract(source.getClockMillis(), roundMillis));
     }
 }

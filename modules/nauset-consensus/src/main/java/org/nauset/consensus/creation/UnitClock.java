@@ -1,5 +1,6 @@
 package org.nauset.consensus.creation;
 
+import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -23,6 +25,8 @@ import org.nauset.protocol.unit.UnitReference;
 public final class UnitClock {
     /** How far a timestamp may lead the majority's clocks. */
     private static final long MAX_LEAD_MILLIS = 1000;
+    /** Half of MAX_LEAD_MILLIS, because peers may create a round's units later than this validator. */
+    private static final long MAX_DRIFT_MILLIS = 500;
     /** How far a block's time may trail its envelopes: 1 s, less 50 ms for the difference between correct clocks. */
     private static final long MAX_LAG_MILLIS = 950;
     /**
@@ -53,6 +57,9 @@ public final class UnitClock {
     /** The values that the causal bound has had, from the newest that is MAX_UNIT_DELAY_MILLIS old. */
     private final NavigableSet<Long> causalBoundsMillis = new TreeSet<>();
 
+    /** The latest of the own timestamps and block times, minus the monotonic time at which it was known. */
+    private long reachedOffsetMillis = Long.MIN_VALUE;
+
     private long previousRound;
 
     public UnitClock(CoreContext context, UnitGraph graph, OrderingHistory history) {
@@ -62,16 +69,17 @@ public final class UnitClock {
         peerClocks = new PeerClocks(context, graph);
         genesisMillis = context.cluster().getEpoch().startTimestampMillis();
         ancestorMillis = new long[context.getValidatorCount()];
+        recordReachedTime(genesisMillis, context.getNowMillis());
     }
 
     /** Call once for each own unit. */
     UnitTime assignTime(long round, List<UnitReference> parents) {
         long nowMillis = context.getNowMillis();
         long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
-        long[] clocksMillis = peerClocks.estimateClocksMillis(clockMillis);
-        long timestampMillis = clampTimestamp(clockMillis, clocksMillis);
+        peerClocks.updateSamples(round, clockMillis);
+        long timestampMillis = clampTimestamp(clockMillis);
         addAncestors(parents, timestampMillis);
-        long latestClockMillis = estimateLatestClock(clockMillis, clocksMillis);
+        long latestClockMillis = estimateLatestClock(clockMillis);
         long ancestorAgeMillis = Math.max(0, latestClockMillis - history.selectBlockMillis(ancestorMillis));
         long ancestorsCreatedMillis = Math.max(
                 nowMillis - ancestorAgeMillis, updateReleaseBound(round, parents, clockMillis, latestClockMillis));
@@ -84,20 +92,37 @@ public final class UnitClock {
                 clockMillis - (nowMillis - ancestorsCreatedMillis));
     }
 
-    /** Returns the timestamp of a unit that is created when the own clock shows clockMillis. */
-    private static long clampTimestamp(long clockMillis, long[] clocksMillis) {
-        long majorityMillis = OrderingHistory.selectMillisByRank(clocksMillis, clocksMillis.length / 2 + 1);
-        // A liar's clock may be any long, so the lead is added after the minimum.
-        return Math.max(0, Math.min(clockMillis - MAX_LEAD_MILLIS, majorityMillis) + MAX_LEAD_MILLIS);
+    /**
+     * Returns the timestamp of a unit that is created when the own clock shows clockMillis. Only a jump of that clock needs a
+     * majority's confirmation. An earlier timestamp advances with the monotonic time, unless the other clocks show a drift.
+     */
+    private long clampTimestamp(long clockMillis) {
+        long nowMillis = context.getNowMillis();
+        recordReachedTime(history.computeTimestampMillis(), nowMillis);
+        AdmittedUnit previous = graph.findFirstUnit(graph.getNewestRound(context.getOwnIndex()), context.getOwnIndex());
+        if (previous != null) {
+            recordReachedTime(
+                    previous.getHeader().timestampMillis(),
+                    previous.getArrival().receivedMillis());
+        }
+        long continuedMillis = Math.min(
+                LongMath.saturatedAdd(reachedOffsetMillis, nowMillis),
+                LongMath.saturatedAdd(peerClocks.estimatePossibleMillis(), MAX_DRIFT_MILLIS));
+        long confirmedMillis = LongMath.saturatedAdd(peerClocks.estimateConfirmedMillis(), MAX_LEAD_MILLIS);
+        return Math.min(clockMillis, Math.max(continuedMillis, confirmedMillis));
+    }
+
+    private void recordReachedTime(long timestampMillis, long monotonicMillis) {
+        reachedOffsetMillis =
+                Math.max(reachedOffsetMillis, LongMath.saturatedSubtract(timestampMillis, monotonicMillis));
     }
 
     /**
      * Returns the own clock, unless f + 1 validators' clocks are ahead of it. Gateways move to the validator that finalizes
      * fastest, so one whose clock is behind must hold envelopes too. It returns their time then, plus their units' transit.
      */
-    private long estimateLatestClock(long clockMillis, long[] clocksMillis) {
-        long peerMillis = OrderingHistory.selectMillisByRank(
-                clocksMillis, context.cluster().getCommittee().getFaultBound() + 1);
+    private long estimateLatestClock(long clockMillis) {
+        long peerMillis = peerClocks.estimateLatestMillis();
         return peerMillis > clockMillis + MAX_SKEW_MILLIS ? peerMillis + MAX_TRANSIT_MILLIS : clockMillis;
     }
 
@@ -138,11 +163,17 @@ public final class UnitClock {
                 : boundMillis;
     }
 
-    /** False if no majority is both connected and without a strong parent whose clock is below minClockMillis. */
+    /**
+     * False if no majority is without a strong parent whose clock is below minClockMillis. If block time needs a majority's
+     * timestamps, they must be connected too. Otherwise a disconnected validator's old clock may limit timestamps that advance.
+     */
     private boolean mayHaveCorrectMajority(long round, List<UnitReference> parents, long minClockMillis) {
+        boolean countsDisconnected =
+                context.cluster().getCommittee().protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION;
         BitSet creators = new BitSet();
         IntStream.range(0, ancestorMillis.length)
-                .filter(creator -> creator == context.getOwnIndex()
+                .filter(creator -> countsDisconnected
+                        || creator == context.getOwnIndex()
                         || context.ports().network().getSendCapacityBytes(creator) > 0)
                 .forEach(creators::set);
         for (UnitReference reference : parents) {

@@ -210,37 +210,93 @@ class BlockTimeTest {
         assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
     }
 
+    /**
+     * Of seven clocks, two stay ahead, like those of f liars. Validator 4 stops while its clock is ahead, and only then does the
+     * clock of validator 3 jump, so that four clocks are never ahead at once.
+     */
     @Test
-    void validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction() {
+    void clockOfAStoppedValidatorConfirmsNoLaterJump() {
+        startNewestVersion(7);
+        List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(2000);
+        cluster.stopValidator(4);
+        cluster.getValidator(4).setWallOffsetMillis(0);
+        cluster.runFor(20_000);
+        cluster.getValidator(3).setWallOffsetMillis(YEAR_MILLIS);
+        cluster.runFor(2000);
+        List.of(3, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(0));
+
+        long submittedMillis = submitInstruction();
+
+        assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+    }
+
+    /** To the other validators, this is a drift of both their wall clocks and their monotonic clocks. */
+    @Test
+    void timestampsFollowAMajorityOfClocksThatFallsBehind() {
+        startNewestVersion(7);
+        cluster.runFor(10_000);
+        List.of(0, 1, 2, 3).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(-5000));
+        cluster.runFor(2000);
+
+        long round = cluster.pauseRounds();
+
+        assertThat(cluster.getHeaders(round).values())
+                .hasSize(7)
+                .allMatch(header -> header.timestampMillis() <= getTrueMillis() - 5000 + 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3800, 4000, 4800, 10_000})
+    void validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction(long delayMillis) {
         startNewestVersion(4);
-        submitBesideASlowValidator(3800, 0);
+        submitBesideASlowValidator(delayMillis, 0);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    /** The transport disconnects a frozen validator after 3 s. */
+    @ParameterizedTest
+    @CsvSource({"2000, false", "2800, false", "2000, true", "2800, true"})
+    void slowValidatorThatDisconnectsAndWrongClockMisdateNoInstruction(long delayMillis, boolean isSlowFromTheStart) {
+        startNewestVersion(4);
+        if (isSlowFromTheStart) {
+            restartAfterAnOutageBesideASlowValidator(delayMillis);
+        }
+        submitBesideASlowValidator(delayMillis, 0);
+
+        cluster.stopValidator(2);
+        for (int index = 0; index < 40; index++) {
+            cluster.runFor(250);
+            submitToValidator(index % 2 == 0 ? 0 : 3);
+        }
+        cluster.runFor(4000);
 
         assertAllReceiptsAreTimely();
     }
 
     /** A longer wait would let one liar and one wrong clock break the latency promise (journal/bug-slow-validator-block-time.md). */
     @Test
-    @ExpectedToFail(
-            "a timestamp leads the majority's clocks by at most 1 s, and an envelope waits at most 3 s for them")
-    void validatorWithADelayOfOverFourSecondsMisdatesNoInstruction() {
+    @ExpectedToFail("a clock whose units take 4.8 s to arrive confirms only a time that is 4.8 s old")
+    void outageBesideADelayOfOverFourSecondsAndAWrongClockMisdatesNoInstruction() {
         startNewestVersion(4);
+        restartAfterAnOutageBesideASlowValidator(4800);
         submitBesideASlowValidator(4800, 0);
 
         assertAllReceiptsAreTimely();
     }
 
     @Test
-    @ExpectedToFail("the running validators have not seen the stopped one's clock, so no majority confirms their time")
     void restartBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction() {
-        startNewestVersion(4);
-        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
-        cluster.stopValidator(2);
-        cluster.runFor(10_000);
-        cluster.restartAllValidators();
-        cluster.runFor(10_000);
+        submitAfterARestartBesideAStoppedValidator(0);
 
-        submitInstruction();
-        cluster.runFor(3000);
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    @ExpectedToFail("no majority confirms the duration of the outage (journal/bug-stopped-validator-block-time.md)")
+    void outageBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction() {
+        submitAfterARestartBesideAStoppedValidator(10_000);
 
         assertAllReceiptsAreTimely();
     }
@@ -344,6 +400,30 @@ class BlockTimeTest {
         }
         cluster.resumeRounds();
         cluster.runFor(4000);
+    }
+
+    private void restartAfterAnOutageBesideASlowValidator(long delayMillis) {
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.delayDeliveries(delivery -> delivery.sender() == 2 ? delayMillis : 0);
+        restartAfterAnOutage(10_000);
+    }
+
+    private void submitAfterARestartBesideAStoppedValidator(long outageMillis) {
+        startNewestVersion(4);
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.stopValidator(2);
+        cluster.runFor(10_000);
+        restartAfterAnOutage(outageMillis);
+        submitInstruction();
+        cluster.runFor(3000);
+    }
+
+    private void restartAfterAnOutage(long outageMillis) {
+        List<Integer> indexes = cluster.listRunningIndexes();
+        indexes.forEach(cluster::stopValidator);
+        cluster.runFor(outageMillis);
+        indexes.forEach(cluster::startValidator);
+        cluster.runFor(10_000);
     }
 
     /** Returns the true time. */

@@ -150,9 +150,9 @@ public record ServiceStatus(
         }
         ApiError stalenessError = findStalenessError(checkpointTimeoutMillis);
         return stalenessError == null && core.maintenance().hasStoppedSigning()
-                ? createUnavailableError(
-                        "this validator has stopped signing at lastSignedRound=" + core.lastSignedRound()
-                                + ", quorumRound=" + core.quorumRound() + "; its disk may not complete an fsync")
+                ? createUnavailableError("this validator has stopped signing at lastSignedRound="
+                        + core.lastSignedRound() + ", quorumRound=" + core.quorumRound()
+                        + "; its peer connections may be slow or unstable, or its disk may not complete an fsync")
                 : stalenessError;
     }
 

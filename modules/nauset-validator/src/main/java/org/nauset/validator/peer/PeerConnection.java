@@ -13,7 +13,9 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -32,6 +34,8 @@ import org.nauset.protocol.tls.ValidatorTrustManager;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close surfaces as channelInactive.
 final class PeerConnection extends ChannelInboundHandlerAdapter {
     static final long TICK_MILLIS = 600;
+    /** For each round trip of a handshake, with slack for a cold process that has one with every peer at once. */
+    static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
     /** 3 s, which covers three retransmissions at a 300 ms round trip. Ticks stop while this process is frozen. */
     private static final int MAX_SILENT_TICKS = 5;
@@ -55,8 +59,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable Channel channel;
     private @Nullable Session session;
+    private @Nullable Future<?> handshakeTimer;
     private long roundTripMillis;
-    private int silentTickCount;
+    private long attachedNanos;
+    private long silentTickCount;
     private int partialFrameTickCount;
     private long tickCount;
     private boolean hasSentHello;
@@ -71,6 +77,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     void attachChannel(Channel newChannel, SslHandler sslHandler) {
         channel = newChannel;
+        attachedNanos = System.nanoTime();
         newChannel.pipeline().addLast(new SocketHandler(), sslHandler, this);
         if (closeReason.get() != null) {
             newChannel.close();
@@ -154,12 +161,28 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** An accepted connection has the timer of its {@link ConnectionLimiter}. */
+    @Override
+    public void channelActive(ChannelHandlerContext handlerContext) {
+        if (dialingLink != null) {
+            restartHandshakeTimer();
+        }
+        handlerContext.fireChannelActive();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext handlerContext) {
+        cancelHandshakeTimer();
+        handlerContext.fireChannelInactive();
+    }
+
     @Override
     public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
         if (dialingLink != null && event instanceof SslHandshakeCompletionEvent result && result.isSuccess()) {
             int peerIndex = getAuthenticatedIndex();
             if (peerIndex == dialingLink.peerIndex) {
                 writeHello(dialingLink.lane);
+                restartHandshakeTimer();
             } else {
                 reportViolation("the address belongs to validatorIndex=" + peerIndex);
             }
@@ -230,9 +253,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
         session = new Session(link, new FrameWriter(getChannel(), link.sendQueue, link.statistics));
         hasNewInput = true;
+        cancelHandshakeTimer();
         onEstablished.run();
         if (dialingLink == null) {
             writeHello(link.lane);
+            // The dialer sends nothing until this Hello arrives. The handshake has taken at least that round trip.
+            silentTickCount = -TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - attachedNanos) / TICK_MILLIS;
         }
         writeQueuedFrames();
         updateReading();
@@ -287,6 +313,21 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                             },
                             pauseNanos,
                             TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void restartHandshakeTimer() {
+        cancelHandshakeTimer();
+        handshakeTimer = getEventLoop()
+                .schedule(
+                        () -> closeConnection("the handshake exceeded timeoutMillis=" + HANDSHAKE_TIMEOUT.toMillis()),
+                        HANDSHAKE_TIMEOUT.toMillis(),
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private void cancelHandshakeTimer() {
+        if (handshakeTimer != null) {
+            handshakeTimer.cancel(false);
         }
     }
 

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,11 +26,6 @@ import org.nauset.protocol.tls.ValidatorTrustManager;
 /** Owns the event loops, and listens for and dials connections. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the results.
 final class PeerConnector implements AutoCloseable {
-    /** Allows one retransmitted SYN. A fresh attempt then avoids the kernel's exponential backoff. */
-    private static final int CONNECT_TIMEOUT_MILLIS = 1800;
-    /** Two round trips, with slack for a cold process that has a handshake with every peer at once. */
-    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
-
     private static final int SPARE_CONNECTION_COUNT = 32;
     private static final int READ_BUFFER_BYTES = 64 << 10;
     /** Limits how long one connection occupies an event loop before the others have their turn. */
@@ -54,7 +48,7 @@ final class PeerConnector implements AutoCloseable {
             TransportSettings settings, ConnectionContext context, Function<String, ThreadFactory> threadFactories) {
         this.settings = settings;
         this.context = context;
-        this.limiter = new ConnectionLimiter(SPARE_CONNECTION_COUNT, HANDSHAKE_TIMEOUT);
+        this.limiter = new ConnectionLimiter(SPARE_CONNECTION_COUNT, PeerConnection.HANDSHAKE_TIMEOUT);
         this.handshakeExecutor = Executors.newSingleThreadExecutor(threadFactories.apply("handshake"));
         this.resolverExecutor = Executors.newCachedThreadPool(threadFactories.apply("resolver"));
         this.tls = new PeerTls(
@@ -84,7 +78,7 @@ final class PeerConnector implements AutoCloseable {
     }
 
     /** Starts an attempt, which ends in the link's adoptConnection or handleConnectionClosed. */
-    PeerConnection dialPeer(PeerLink link) {
+    PeerConnection dialPeer(PeerLink link, Duration connectTimeout) {
         PeerConnection connection = new PeerConnection(context, link, () -> {});
         List<NetworkAddress> addresses = link.endpoint.listAddresses();
         int cursor = link.endpoint.addressCursor.get();
@@ -94,7 +88,8 @@ final class PeerConnector implements AutoCloseable {
             try {
                 InetAddress[] hostAddresses = InetAddress.getAllByName(address.host());
                 InetAddress hostAddress = hostAddresses[Math.floorMod(cursor / addresses.size(), hostAddresses.length)];
-                connectChannel(connection, new InetSocketAddress(hostAddress, address.port()), onFailure);
+                connectChannel(
+                        connection, new InetSocketAddress(hostAddress, address.port()), connectTimeout, onFailure);
             } catch (UnknownHostException exception) {
                 onFailure.run();
                 connection.reportClosed("cannot resolve host=" + address.host());
@@ -147,36 +142,26 @@ final class PeerConnector implements AutoCloseable {
     }
 
     /** Runs onFailure also after a failed handshake, because another server may answer at a stale address. */
-    private void connectChannel(PeerConnection connection, InetSocketAddress address, Runnable onFailure) {
+    private void connectChannel(
+            PeerConnection connection, InetSocketAddress address, Duration connectTimeout, Runnable onFailure) {
         ChannelFuture result = new Bootstrap()
                 .group(eventLoops)
                 .channel(SocketTransport.getChannelType())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) connectTimeout.toMillis())
                 // Keeps the ephemeral port of this socket from blocking a local validator that restarts.
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(SocketTransport.createInitializer(channel -> {
-                    watchHandshake(channel, connection, onFailure);
+                    channel.closeFuture().addListener(ignored -> {
+                        if (!connection.isEstablished()) {
+                            onFailure.run();
+                        }
+                    });
                     configureChannel(channel, connection);
                 }))
                 .connect(address);
         result.addListener(ignored -> {
             if (!result.isSuccess()) {
                 connection.reportClosed(result.cause().toString());
-            }
-        });
-    }
-
-    private static void watchHandshake(Channel channel, PeerConnection connection, Runnable onFailure) {
-        Runnable onTimeout = () -> {
-            if (!connection.isEstablished()) {
-                connection.closeConnection("the handshake exceeded timeoutMillis=" + HANDSHAKE_TIMEOUT.toMillis());
-            }
-        };
-        Future<?> timer = channel.eventLoop().schedule(onTimeout, HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        channel.closeFuture().addListener(ignored -> {
-            timer.cancel(false);
-            if (!connection.isEstablished()) {
-                onFailure.run();
             }
         });
     }

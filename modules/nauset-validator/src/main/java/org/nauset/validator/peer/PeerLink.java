@@ -2,6 +2,7 @@ package org.nauset.validator.peer;
 
 import com.google.common.base.Joiner;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,10 @@ final class PeerLink {
 
     private static final long MIN_REDIAL_DELAY_MILLIS = 50;
     private static final long MAX_REDIAL_DELAY_MILLIS = 1000;
+    /** Allows one retransmitted SYN. A fresh attempt then avoids the kernel's exponential backoff. */
+    private static final Duration SHORT_CONNECT_TIMEOUT = Duration.ofMillis(1800);
+
+    private static final int SHORT_CONNECT_ATTEMPT_COUNT = 4;
     /** Two connections that are established this close together come from a simultaneous dial. */
     private static final long SIMULTANEOUS_DIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** A connection that lasted this long resets the backoff. */
@@ -173,14 +178,14 @@ final class PeerLink {
 
     synchronized void dialPeer() {
         if (!isClosed && connection == null && dialedConnection == null && !isRedialScheduled) {
-            dialedConnection = connector.dialPeer(this);
+            dialedConnection = connector.dialPeer(this, selectConnectTimeout());
         }
     }
 
     /** Dials beside the current connection, which the new one replaces. */
     synchronized void renewConnection() {
         if (!isClosed && connection != null && dialedConnection == null) {
-            dialedConnection = connector.dialPeer(this);
+            dialedConnection = connector.dialPeer(this, selectConnectTimeout());
         }
     }
 
@@ -317,6 +322,13 @@ final class PeerLink {
 
     private boolean isPreferred(PeerConnection candidate) {
         return candidate.isDialed() == isLowerIndex;
+    }
+
+    /** The lower index reconnects soon after a partition, and the higher index also over a link with a long round trip. */
+    private Duration selectConnectTimeout() {
+        return isLowerIndex || dialFailureCount < SHORT_CONNECT_ATTEMPT_COUNT
+                ? SHORT_CONNECT_TIMEOUT
+                : PeerConnection.HANDSHAKE_TIMEOUT;
     }
 
     private void scheduleRedial() {

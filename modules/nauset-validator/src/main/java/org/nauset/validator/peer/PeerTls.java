@@ -40,7 +40,7 @@ final class PeerTls {
             }
         });
         SslHandler handler = (isClient ? clientContext : serverContext).newHandler(channel.alloc(), executor);
-        // PeerConnector's timeout covers the TLS handshake and the Hello exchange together.
+        // PeerConnection.HANDSHAKE_TIMEOUT covers the TLS handshake and the Hello exchange.
         handler.setHandshakeTimeoutMillis(0);
         return handler;
     }

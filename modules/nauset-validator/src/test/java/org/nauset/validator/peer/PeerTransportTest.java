@@ -168,10 +168,8 @@ class PeerTransportTest {
     @Test
     void replacesASilentConnection() throws Exception {
         Node server = cluster.startNode(0);
-        try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(0))) {
-            List<NetworkAddress> addresses = new ArrayList<>(cluster.addresses);
-            addresses.set(0, proxy.getAddress());
-            Node dialer = cluster.startNode(1, findFreeAddress(), addresses);
+        try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(0), 0)) {
+            Node dialer = startNodeBehindProxy(proxy);
             TransportCluster.waitUntilLinked(server, 0, dialer, 1);
             long connectionCount = server.transport.getStatistics(1).getConnectionCount();
 
@@ -179,6 +177,21 @@ class PeerTransportTest {
 
             TransportCluster.waitUntilLinked(server, 0, dialer, 1);
             assertThat(server.transport.getStatistics(1).getConnectionCount()).isGreaterThan(connectionCount);
+        }
+    }
+
+    /** One round trip exceeds the silence timeout, and the dialer's two exceed the handshake timeout. */
+    @Test
+    void connectsOverALinkWithARoundTripOfOverFiveSeconds() throws Exception {
+        Node server = cluster.startNode(0);
+        try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(0), 2600)) {
+            Node dialer = startNodeBehindProxy(proxy);
+
+            waitUntil("a message arrives", () -> {
+                dialer.sendMessage(0, new RecoveryRequest(1));
+                server.pollInputs();
+                return server.messages.contains(new Received(1, new RecoveryRequest(1)));
+            });
         }
     }
 
@@ -326,6 +339,13 @@ class PeerTransportTest {
     /** The node listens on an address that its peers do not know, so each link has exactly one dialer. */
     private Node startDialOnlyNode(int validatorIndex) {
         return cluster.startNode(validatorIndex, findFreeAddress(), cluster.addresses);
+    }
+
+    /** Validator 1, which alone dials, and reaches validator 0 through proxy. */
+    private Node startNodeBehindProxy(BlackHoleProxy proxy) {
+        List<NetworkAddress> addresses = new ArrayList<>(cluster.addresses);
+        addresses.set(0, proxy.getAddress());
+        return cluster.startNode(1, findFreeAddress(), addresses);
     }
 
     private static PeerMessage createBulkRequest(long requestId) {

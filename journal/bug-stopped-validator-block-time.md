@@ -25,5 +25,4 @@ returns. Likewise, a clock whose units take D to arrive looks like one that is D
 **Cost.** Blocks of protocol version 3 differ, and earlier versions keep the bug. Block time is now ahead for good once f + 1 validators have each seen a majority of
 clocks ahead; before, a majority had to see that.
 
-**On real processes** the bound is still missed slightly. In one run of that reproduction, with the slow validator also frozen for 8 s and two clusters on four cores,
-180 of 3,887 receipts were dated over 1 s early, by at most 1,043 ms. The cause was not examined.
+**Later changes.** This fix [let a stale clock count](bug-stale-clock-block-time.md), and left an error of 1,043 ms on real processes. That entry also narrows both expected failures.

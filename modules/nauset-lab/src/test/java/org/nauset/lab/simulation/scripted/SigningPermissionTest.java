@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
@@ -73,23 +74,15 @@ class SigningPermissionTest {
     /** The other instance may sign at any moment, and this one would not see its unit in time. */
     @Test
     void firstInstanceDoesNotSignAfterAnotherHasFinishedItsRecovery() {
-        cluster.limitRounds(INDEX, 0);
-        cluster.runFor(200);
-        long round = cluster.getStatus(INDEX).lastSignedRound();
-        cluster.stopValidator(INDEX);
-        Runnable restoreFirstDisk = cluster.getValidator(INDEX).getDisk().createBackup();
-        cluster.wipeDisk(INDEX);
-        cluster.startValidator(INDEX);
-        cluster.waitUntil("the fence", () -> cluster.getStatus(INDEX).lastSignedRound() > 0);
+        assertFirstInstanceWaitsAfterARecovery();
+    }
 
-        cluster.stopValidator(INDEX);
-        restoreFirstDisk.run();
-        cluster.resumeRounds();
-        cluster.startValidator(INDEX);
-        cluster.runFor(4000);
+    @Test
+    @ExpectedToFail("peers of version 2 keep no claim (journal/bug-claims-beside-earlier-release.md)")
+    void firstInstanceDoesNotSignAfterAnotherHasRecoveredBesideAnEarlierRelease() {
+        List.of(0, 1, 2).forEach(index -> cluster.simulation.getNetwork().setPeerVersion(index, PeerVersion.V2));
 
-        assertThat(cluster.getStatus(0).newestRounds().get(INDEX)).isEqualTo(round);
-        cluster.waitUntil("a unit", () -> cluster.getStatus(0).newestRounds().get(INDEX) > round);
+        assertFirstInstanceWaitsAfterARecovery();
     }
 
     @Test
@@ -242,6 +235,26 @@ class SigningPermissionTest {
         cluster.startValidator(0);
 
         assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    private void assertFirstInstanceWaitsAfterARecovery() {
+        cluster.limitRounds(INDEX, 0);
+        cluster.runFor(200);
+        long round = cluster.getStatus(INDEX).lastSignedRound();
+        cluster.stopValidator(INDEX);
+        Runnable restoreFirstDisk = cluster.getValidator(INDEX).getDisk().createBackup();
+        cluster.wipeDisk(INDEX);
+        cluster.startValidator(INDEX);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(INDEX).lastSignedRound() > 0);
+
+        cluster.stopValidator(INDEX);
+        restoreFirstDisk.run();
+        cluster.resumeRounds();
+        cluster.startValidator(INDEX);
+        cluster.runFor(4000);
+
+        assertThat(cluster.getStatus(0).newestRounds().get(INDEX)).isEqualTo(round);
+        cluster.waitUntil("a unit", () -> cluster.getStatus(0).newestRounds().get(INDEX) > round);
     }
 
     private void sendClaim(int index, long round) {

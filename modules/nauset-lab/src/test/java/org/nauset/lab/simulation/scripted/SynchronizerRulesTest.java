@@ -143,12 +143,7 @@ class SynchronizerRulesTest {
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 1", "8, 0"})
     void slowLinkLimitEndsUnlessAllClaimsRise(int clusterIncrement, int lowestIncrement) {
-        startCluster(4, 1000, IS_UNIT);
-        cluster.runByteLoad(4000, 300, List.of(1, 2, 3));
-        cluster.simulation.getNetwork().setReceiveRate(0, 200_000);
-        pausePeers();
-        claimHeight(40, 5000);
-        assertThat(getHeight()).isEqualTo(40);
+        downloadOverASlowLink();
 
         Arrays.fill(claimedHeights, 1, 3, 70);
         for (int step = 0; step < 2; step++) {
@@ -159,6 +154,26 @@ class SynchronizerRulesTest {
         }
 
         assertThat(listSent(BlockRequest.class)).anyMatch(request -> request.firstHeight() + request.blockCount() > 50);
+    }
+
+    /** The limit lasts 2 s from the last rise of the cluster's claim, and 3 s from that of the lowest claim. */
+    @ParameterizedTest
+    @CsvSource({"0, 2000", "2, 3000"})
+    void slowLinkLimitHoldsUntilAConstantClaimTimesOut(int clusterIncrement, int timeoutMillis) {
+        downloadOverASlowLink();
+        Arrays.fill(claimedHeights, 1, 3, 70);
+        claimedHeights[3] = 41;
+        Runnable runStep = () -> {
+            runWithClaims(200);
+            claimedHeights[1] += clusterIncrement;
+            claimedHeights[2] += clusterIncrement;
+        };
+
+        IntStream.range(0, timeoutMillis / 200).forEach(_ -> runStep.run());
+        assertThat(listSent(BlockRequest.class)).allMatch(request -> getLastHeight(request) <= 41);
+        runStep.run();
+
+        assertThat(listSent(BlockRequest.class)).anyMatch(request -> getLastHeight(request) > 41);
     }
 
     /** The peers lose their newest block in a crash. */
@@ -236,7 +251,8 @@ class SynchronizerRulesTest {
         runWithRisingClaims(8000);
 
         assertThat(cluster.getStatus(0).missingBlockHeight()).isPositive();
-        assertThat(listSent(BlockRequest.class)).noneMatch(request -> request.firstHeight() <= 100);
+        assertThat(listSent(BlockRequest.class))
+                .allMatch(request -> request.firstHeight() > 100 && getLastHeight(request) <= claimedHeights[3]);
     }
 
     /** After the snapshot, the validator is current or lags without a stall. */
@@ -409,6 +425,15 @@ class SynchronizerRulesTest {
         });
     }
 
+    private void downloadOverASlowLink() {
+        startCluster(4, 1000, IS_UNIT);
+        cluster.runByteLoad(4000, 300, List.of(1, 2, 3));
+        cluster.simulation.getNetwork().setReceiveRate(0, 200_000);
+        pausePeers();
+        claimHeight(40, 5000);
+        assertThat(getHeight()).isEqualTo(40);
+    }
+
     private void pausePeers() {
         cluster.limitRounds(0);
         cluster.runFor(200);
@@ -459,6 +484,10 @@ class SynchronizerRulesTest {
                 .filter(delivery -> delivery.message() instanceof SnapshotRequest)
                 .map(Delivery::recipient)
                 .toList();
+    }
+
+    private static long getLastHeight(BlockRequest request) {
+        return request.firstHeight() + request.blockCount() - 1;
     }
 
     private static boolean isBlockUpTo(PeerMessage message, long height) {

@@ -1,8 +1,10 @@
 package org.nauset.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -229,6 +231,51 @@ class OfflineArchiveTest extends OfflineTestBase {
 
         assertThat(runCommand("audit", "verify", archive).assertSuccess().output())
                 .contains("\"block_count\":199,");
+    }
+
+    @Test
+    void importRefusesAFileThatAnotherImportIsReplacing() throws Exception {
+        Path archive = TestLog.writeBlockFile(directory.resolve("archive"), 0, CHAIN.subList(0, 90));
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 0, CHAIN.subList(90, 99));
+        TestLog.writeBlockFile(copy, 1, CHAIN.subList(99, 199));
+        StoreSettings settings = createSettings(archive);
+        LogStore.initializeArchive(settings);
+        List<ArchiveImport.FileResult> results = new ArrayList<>();
+        ArchiveImport first =
+                new ArchiveImport(settings, LogReader.open(settings, List.of(new LocalDisk(copy))), checkpoint -> {
+                    if (checkpoint.header().height() == 95) {
+                        assertThatNoException().isThrownBy(() -> results.add(importCopy(settings, copy, 1)));
+                        assertThatThrownBy(() -> importCopy(settings, copy, 0)).hasMessageContaining("another import");
+                    }
+                    return true;
+                });
+
+        results.add(first.importFile(0));
+
+        assertThat(results)
+                .extracting(ArchiveImport.FileResult::addedBlockCount)
+                .containsExactly(100L, 9L);
+        assertThat(runCommand("audit", "verify", archive).assertSuccess().output())
+                .contains("\"block_count\":199,");
+    }
+
+    @Test
+    void validatorPublishesNoFileThatAnImportIsReplacing() throws Exception {
+        Path archive = directory.resolve("archive");
+        StoreSettings settings = createSettings(archive);
+        LogStore.initializeArchive(settings);
+        Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN.subList(0, 130));
+        Path file = archive.resolve("00000000").resolve(FileKind.BLOCKS.formatName(0));
+
+        Closeable lock = new LocalDisk(archive).acquireFileLock(0);
+        try (TestStore fixture = new TestStore(new LocalDisk(data), settings)) {
+            try (lock) {
+                fixture.advanceTime(60_000);
+                assertThat(file).doesNotExist();
+            }
+            fixture.advanceTime(60_000);
+            assertThat(file).exists();
+        }
     }
 
     private Path writeValidator() {

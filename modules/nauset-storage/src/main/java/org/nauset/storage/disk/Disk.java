@@ -40,6 +40,13 @@ public interface Disk {
      */
     Closeable acquireLock() throws IOException;
 
+    /**
+     * Takes the lock for reading and then replacing the block file with this number. It ends with the result or the process.
+     *
+     * @throws IOException if another writer holds it
+     */
+    Closeable acquireFileLock(long number) throws IOException;
+
     /** A hint that the file is durable and unlikely to be read soon. Does nothing if the file does not exist. */
     default void evictCachedPages(String name) {}
 

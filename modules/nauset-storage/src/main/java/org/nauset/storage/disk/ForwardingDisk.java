@@ -57,6 +57,11 @@ public abstract class ForwardingDisk implements Disk {
         return disk.acquireLock();
     }
 
+    @Override
+    public Closeable acquireFileLock(long number) throws IOException {
+        return disk.acquireFileLock(number);
+    }
+
     /** The store names its disk in error messages. */
     @Override
     public String toString() {

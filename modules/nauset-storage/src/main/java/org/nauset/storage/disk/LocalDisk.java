@@ -20,6 +20,8 @@ import org.nauset.protocol.file.DurableFiles;
 
 /** A directory of the local file system. Only {@link #acquireLock} creates it, for its owner alone. */
 public final class LocalDisk implements Disk {
+    static final String FILE_LOCKS_NAME = "file-locks";
+
     private static final String LOCK_FILE_NAME = "lock";
 
     /** Bounds the direct buffer that the JDK caches for each thread that transfers a heap array. */
@@ -29,9 +31,11 @@ public final class LocalDisk implements Disk {
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     private final Path directory;
+    private final FileNumberLocks fileLocks;
 
     public LocalDisk(Path directory) {
         this.directory = directory.toAbsolutePath();
+        fileLocks = new FileNumberLocks(this.directory.resolve(FILE_LOCKS_NAME));
     }
 
     @Override
@@ -117,6 +121,11 @@ public final class LocalDisk implements Disk {
             LOCKED_DIRECTORIES.remove(realPath);
             throw exception;
         }
+    }
+
+    @Override
+    public Closeable acquireFileLock(long number) throws IOException {
+        return fileLocks.acquireLock(number);
     }
 
     @Override

@@ -1,9 +1,14 @@
 package org.nauset.storage.disk;
 
+import java.io.Closeable;
 import java.io.IOException;
 
 /** Writes to a directory only while it has a marker file, so that a detached volume leaves its mount point empty. */
 public final class MountedDisk extends ForwardingDisk {
+    private interface FileOpener<T> {
+        T openFile() throws IOException;
+    }
+
     private final String markerName;
 
     public MountedDisk(Disk disk, String markerName) {
@@ -14,8 +19,17 @@ public final class MountedDisk extends ForwardingDisk {
     /** For temporary files only: the file is deleted if the volume was detached during the call. */
     @Override
     public DiskFile openForWriting(String name) throws IOException {
+        return createFile(name, () -> disk.openForWriting(name));
+    }
+
+    @Override
+    public Closeable acquireFileLock(long number) throws IOException {
+        return createFile(LocalDisk.FILE_LOCKS_NAME, () -> disk.acquireFileLock(number));
+    }
+
+    private <T extends Closeable> T createFile(String name, FileOpener<T> opener) throws IOException {
         checkMarker();
-        DiskFile file = disk.openForWriting(name);
+        T file = opener.openFile();
         try {
             checkMarker();
             return file;

@@ -69,6 +69,11 @@ public final class ReadOnlyDisk implements Disk {
     }
 
     @Override
+    public Closeable acquireFileLock(long number) throws IOException {
+        throw createRefusal();
+    }
+
+    @Override
     public String toString() {
         return directories.stream().map(Disk::toString).collect(Collectors.joining(", "));
     }

@@ -1,5 +1,6 @@
 package org.nauset.storage.disk;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 
@@ -45,6 +46,12 @@ public final class SubdirectoryDisk extends ForwardingDisk {
     @Override
     public void evictCachedPages(String name) {
         disk.evictCachedPages(resolveName(name));
+    }
+
+    /** The caller's lock already excludes every other writer. */
+    @Override
+    public Closeable acquireFileLock(long number) {
+        return () -> {};
     }
 
     @Override

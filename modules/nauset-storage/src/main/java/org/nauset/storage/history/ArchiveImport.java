@@ -1,5 +1,6 @@
 package org.nauset.storage.history;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.offline.OfflineDirectory;
 
 /**
- * Adds a copy's valid blocks to an archive, without its lock: the validator finds replaced files by itself. A file is replaced
+ * Adds a copy's valid blocks to an archive, under the lock of one file at a time: the validator finds replaced files by itself. A file is replaced
  * only by one with all of its valid blocks. Thread-safe for different files.
  */
 public final class ArchiveImport {
@@ -57,6 +58,12 @@ public final class ArchiveImport {
     }
 
     public FileResult importFile(long number) throws IOException {
+        try (Closeable _ = files.getDisk().acquireFileLock(number)) {
+            return mergeFile(number);
+        }
+    }
+
+    private FileResult mergeFile(long number) throws IOException {
         long previousBytes = files.readFileSize(FileKind.BLOCKS, number);
         OfflineDirectory archive = OfflineDirectory.openBlockFiles(files, LongRanges.of(number), fileBlockCount);
         LongRanges offeredHeights = source.readStoredHeights().intersect(files.getFileHeights(number));

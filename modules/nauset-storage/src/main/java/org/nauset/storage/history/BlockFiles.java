@@ -97,7 +97,7 @@ final class BlockFiles implements Closeable {
 
     /** Publishes the staged blocks of a file together with its intact published ones. A failure discards the former. */
     void publishFile(long number) throws IOException {
-        try {
+        try (Closeable _ = files.getDisk().acquireFileLock(number)) {
             StagedFile staged = openStagedFile(number);
             LongRanges fileHeights = getFileHeights(LongRanges.of(number));
             if (!staged.getHeights().containsAll(fileHeights)) {

@@ -193,6 +193,12 @@ public final class SimulatedDisk implements Disk {
         return () -> isLocked &= lockGeneration != processGeneration;
     }
 
+    /** Only the store writes to a simulated disk. */
+    @Override
+    public Closeable acquireFileLock(long number) {
+        return () -> {};
+    }
+
     @Override
     public String toString() {
         return "simulated-disk";

@@ -24,7 +24,8 @@ validator executes it in a later state, in which the envelope is still obsolete.
 Without checks, the flooded rounds ran at full speed and the simulated disks exhausted the test's heap, so four obsolete envelopes slow the rounds like one check.
 
 **Test.** `FinalityLatencyTest.meetsTheLatencyPromiseUnderAFloodOfEmptyInstructions` and `...OfRepeatedEnrolments` failed without the fix.
-`ByzantineEnvelopeTest.obsoleteEnvelopesAreNotCheckedAndForgeriesBesideThemAre` covers the limits of the rule.
+`ByzantineEnvelopeTest.obsoleteEnvelopesAreNotCheckedAndForgeriesBesideThemAre` covers the limits of the rule. A reviewer (a model) found that no test needed the
+condition that the unit is not ordered yet; `orderedUnitThatIsReplayedFromTheLogIsNotAttested` fails without it.
 `FloodPacingTest`'s flooders now sign instructions of their own, because its repeats no longer cost the checks that it is about; its limits are unchanged.
 
 **Cost.** One registry lookup per envelope on the consensus thread; not measured. A forged envelope that is obsolete no longer exposes its unit's creator.

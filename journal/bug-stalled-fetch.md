@@ -22,7 +22,9 @@ completing checkpoints, and then nothing is stalled. `HeightProgress` counts onl
 
 **Tests.** These failed without the fix: `SuppressedFetchTest`, and in `SynchronizerRulesTest` `slowLinkLimitEndsUnlessAllClaimsRise`,
 `downloadTargetFallsWithTheClaims` and `validatorWhoseDownloadsFailDecidesFromUnitsWhileTheClusterWaits`. Two older cases of that class asserted
-that a validator waits for claims that never change. Their claims now rise, as those behind a queue do. All four reproductions pass.
+that a validator waits for claims that never change. Their claims now rise, as those behind a queue do. `slowLinkLimitHoldsUntilAConstantClaimTimesOut` pins
+how long constant claims keep the limit. All four reproductions pass. That of the download target came to race with the bulk lane, which now opens early. An adapted copy holds
+that lane at both ends, counts only attempts that lose the block, fails on 0.2.0 and passes now.
 
 **Cost.** A validator on a slow link receives copies of queued units while the cluster makes under 2.5 blocks a second. With more than 15
 validators it needs longer to find out that its link is slow, and requests more blocks twice until then. Neither was measured.

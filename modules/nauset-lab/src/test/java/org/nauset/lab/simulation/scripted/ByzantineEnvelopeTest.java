@@ -30,6 +30,7 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.unit.UnitReference;
 
 /** A lying validator puts envelopes into its unit that no honest one would accept. */
 class ByzantineEnvelopeTest {
@@ -114,6 +115,35 @@ class ByzantineEnvelopeTest {
         assertThat(ScriptedCluster.findOrderingHeight(blocks, unit)).isPositive();
         assertThat(ScriptedCluster.listEntries(blocks)).hasSize(1);
         assertThat(cluster.getStatus(1).verifiedSignatureCount()).isEqualTo(earlierCheckCount + 2);
+    }
+
+    /** The forgery's number becomes final after its block, so a lagging validator that believed an attestation would execute it. */
+    @Test
+    void orderedUnitThatIsReplayedFromTheLogIsNotAttested() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(6);
+        });
+        List<UnitReference> attestedUnits = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof Attestation attestation) {
+                attestedUnits.addAll(attestation.units());
+            }
+        });
+        UnitMessage unit = cluster.getByzantinePeer(6)
+                .signUnit(cluster.pauseRounds(), UnitPayload.encode(List.of(signForgery(cluster))));
+        linkUnit(cluster, unit);
+        cluster.resumeRounds();
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(8), unit))
+                .isPositive();
+        cluster.submitEnvelope(5, cluster.signInstructions(0, "genuine"));
+        cluster.waitUntilAll("the entry", status -> status.nextPosition() == 1);
+        cluster.waitForIdenticalBlocks(5);
+
+        cluster.restartAllValidators();
+        cluster.waitForIdenticalBlocks(10);
+
+        assertThat(attestedUnits).isNotEmpty().doesNotContain(unit.unit().getReference());
     }
 
     /** Shows that the attestations in the test of a bad signature are counted, and that f is the exact limit. */
@@ -232,17 +262,10 @@ class ByzantineEnvelopeTest {
 
     /** Validator 6 includes a badly signed sequence 0 and a valid sequence 1. The attestations arrive before the unit. */
     private static UnitMessage sendForgery(ScriptedCluster cluster, List<Integer> attesters) {
-        Envelope forged = Envelope.sign(
-                cluster.getSigningContext(),
-                cluster.keys.validatorKeys().get(6).validatorKey(),
-                EntryKind.INSTRUCTION,
-                /* isOrdered= */ false,
-                cluster.getGateway().computeId(),
-                0,
-                List.of(ScriptedCluster.encodeText("forged")));
         ByzantinePeer creator = cluster.getByzantinePeer(6);
         UnitMessage unit = creator.signUnit(
-                cluster.pauseRounds(), UnitPayload.encode(List.of(forged, cluster.signInstructions(1, "valid"))));
+                cluster.pauseRounds(),
+                UnitPayload.encode(List.of(signForgery(cluster), cluster.signInstructions(1, "valid"))));
         attesters.forEach(attester -> cluster.simulation
                 .getNetwork()
                 .createPort(attester)
@@ -251,6 +274,17 @@ class ByzantineEnvelopeTest {
         linkUnit(cluster, unit);
         cluster.resumeRounds();
         return unit;
+    }
+
+    private static Envelope signForgery(ScriptedCluster cluster) {
+        return Envelope.sign(
+                cluster.getSigningContext(),
+                cluster.keys.validatorKeys().get(6).validatorKey(),
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                cluster.getGateway().computeId(),
+                0,
+                List.of(ScriptedCluster.encodeText("forged")));
     }
 
     private static Bytes encodeFrames(List<Bytes> frames) {

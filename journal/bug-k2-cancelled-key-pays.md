@@ -18,7 +18,7 @@ together saves a round trip, but a fence could then cancel the tag alone.
 
 **Before version 3** the order cannot tell whose a cancellation is. After a foreign one, unknown keys get 422 for the key retention
 (`lostUntaggedOutcomeRefusesUnknownKeysForTheRetention`). A lost fence looks the same, so a restore across a restart costs that availability too.
-A restore that lost only payments refuses nothing (`restoreWithoutALostCancellationAcceptsNewKeysInProtocolVersion2`). Two journals that
+A lost payment [does too](bug-lost-key-other-payload.md). Two journals that
 start together differ by the random length of their fences (`shorterOfTwoUntaggedFencesAdmitsNoKey`). If those are equal, with probability
 1/1,024, each signs one key until it is final (`sessionWithoutATagSignsOneRowUntilItsFirstPayment`); an equal first key defeats that too.
 

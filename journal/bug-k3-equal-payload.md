@@ -11,7 +11,7 @@
 Another key with the payload of an untagged orphan gets 422, because the orphan may be older than the tags.
 
 **Rejected and failed.** Refusing equal payloads always breaks callers that have them, and still answers wrongly after a loss. "The payload
-contains the key" is true of several keys. A tag for every key halves every gateway's rate.
+contains the key" is true of several keys. A tag for every key halves every gateway's rate, but [proved necessary](bug-lost-key-other-payload.md).
 
 **Test.** `StaleJournalContract.equalPayloadsKeepTheirKeysAfterALoss` and `equalPayloadWithoutATagIsRefusedUnlessItNamesTheKey` failed
 without the fix. The reproduction passes.

@@ -33,15 +33,15 @@ THREAD_COUNT = 400
 # Below the takeover timeout, so that callers abandon requests that a frozen instance later resumes.
 REQUEST_TIMEOUT_SECONDS = 3
 REPEATED_FRACTION = 0.25
-# The gateway orders a tag for each key that is not the UUID in its payload.
-TAGGED_FRACTION = 0.25
+# These keys are not the UUID in their payloads.
+SUFFIXED_FRACTION = 0.25
 WITHHELD_KEY_COUNT = 8
 # Above the timeout of one attempt of the gateway's discovery.
 OUTAGE_SECONDS = 65
 
 
 def create_key() -> str:
-    return str(uuid.uuid4()) + (":tagged" if random.random() < TAGGED_FRACTION else "")
+    return str(uuid.uuid4()) + (":suffix" if random.random() < SUFFIXED_FRACTION else "")
 
 
 def create_payload(key: str) -> bytes:

@@ -3,7 +3,7 @@ package org.nauset.gateway;
 import org.nauset.protocol.block.EntryLeaf;
 
 /**
- * The journal may have lost rows, and the order has an entry without a record of its key: an equal payload, a cancellation or a
+ * The journal may have lost rows, and the order has an entry without a record of its key: a payment, a cancellation or a
  * pruned entry. The submission may be a retry of that key or a new payment. Nothing has changed.
  */
 public final class AmbiguousKeyException extends RuntimeException {
@@ -13,8 +13,7 @@ public final class AmbiguousKeyException extends RuntimeException {
 
     AmbiguousKeyException(String key, EntryLeaf leaf) {
         super("an equal payload is final at position=" + leaf.position()
-                + ", and the journal has lost its key, which may be" + " idempotency_key=" + key
-                + "; if this is another payment, submit it with a payload that differs");
+                + ", and the journal has lost its key, which may be idempotency_key=" + key);
         position = leaf.position();
     }
 

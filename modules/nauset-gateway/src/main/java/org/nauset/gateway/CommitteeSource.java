@@ -10,6 +10,9 @@ interface CommitteeSource extends AutoCloseable {
     /** The version in which the block at height was ordered. */
     int getProtocolVersion(long height);
 
+    /** Whether the cluster activated protocol version 3 as a new one, so that no earlier release has served on it. */
+    boolean hasStartedWithTags();
+
     /** Whether a validator has recently confirmed it, so that it can justify a permanent refusal. */
     boolean isCurrent();
 

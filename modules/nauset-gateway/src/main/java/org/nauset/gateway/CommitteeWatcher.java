@@ -49,6 +49,11 @@ final class CommitteeWatcher implements CommitteeSource {
     }
 
     @Override
+    public boolean hasStartedWithTags() {
+        return getProtocolVersion(NEW_CLUSTER_HEIGHT) >= Committee.TAG_PROTOCOL_VERSION;
+    }
+
+    @Override
     public boolean isCurrent() {
         return answerExpiryNanos - System.nanoTime() > 0;
     }

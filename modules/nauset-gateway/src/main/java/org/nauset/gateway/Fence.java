@@ -68,11 +68,8 @@ final class Fence {
         return tag != null && tag.isEmpty() && !hasFinalInstruction;
     }
 
-    /** Whether the untagged cancellation or expiry, which matches no row, may be from this journal. */
+    /** Whether the untagged cancellation, which matches no row, may be from this journal. */
     boolean mayBeOwnCancellation(EntryLeaf leaf, boolean hasRow, GatewayStart history) {
-        if (leaf.isExpiry()) {
-            return false;
-        }
         return leaf.ordinal() >= history.nextOrdinal()
                 ? leaf.sequence() < counters.fenceEndSequence
                 : leaf.sequence() < counters.ownFenceEndSequence && !hasRow;

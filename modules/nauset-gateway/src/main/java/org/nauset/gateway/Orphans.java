@@ -65,16 +65,17 @@ final class Orphans {
 
     private @Nullable Receipt findByTag(Request request) throws SQLException {
         Receipt newest = null;
-        for (Tags.Kind kind : List.of(Tags.Kind.KEY, Tags.Kind.CANCELLATION)) {
-            for (long sequence : listSequences(computeTagDigest(kind, request))) {
-                if (!isTag(sequence, kind)) {
-                    continue;
-                }
-                // A key's tag has no orphan after it if a fence has cancelled the instruction, which nobody was told.
-                Receipt receipt = journal.findOrphan(kind == Tags.Kind.KEY ? sequence + 1 : sequence);
-                if (receipt != null) {
-                    newest = selectLater(newest, receipt);
-                }
+        for (long sequence : listSequences(computeTagDigest(Tags.Kind.KEY, request))) {
+            // A key's tag has no orphan after it if a fence has cancelled the instruction, which nobody was told.
+            Receipt receipt = journal.findOrphan(sequence + 1);
+            if (receipt != null && hasKeyTag(receipt)) {
+                newest = selectLater(newest, receipt);
+            }
+        }
+        for (long sequence : listSequences(computeTagDigest(Tags.Kind.CANCELLATION, request))) {
+            Receipt receipt = Objects.requireNonNull(journal.findOrphan(sequence));
+            if (Tags.findKind(receipt.leaf()) == Tags.Kind.CANCELLATION) {
+                newest = selectLater(newest, receipt);
             }
         }
         return newest;
@@ -83,7 +84,7 @@ final class Orphans {
     private @Nullable Receipt findUntagged(Digest payloadDigest) throws SQLException {
         for (long sequence : listSequences(payloadDigest)) {
             Receipt receipt = Objects.requireNonNull(journal.findOrphan(sequence));
-            if (receipt.leaf().kind() == EntryKind.INSTRUCTION && !isTag(sequence - 1, Tags.Kind.KEY)) {
+            if (receipt.leaf().kind() == EntryKind.INSTRUCTION && !hasKeyTag(receipt)) {
                 return receipt;
             }
         }
@@ -99,9 +100,8 @@ final class Orphans {
         return presentDigests.contains(digest) ? journal.listOrphanSequences(digest) : List.of();
     }
 
-    private boolean isTag(long sequence, Tags.Kind kind) throws SQLException {
-        Receipt receipt = journal.findOrphan(sequence);
-        return receipt != null && Tags.findKind(receipt.leaf()) == kind;
+    private boolean hasKeyTag(Receipt receipt) throws SQLException {
+        return Tags.isKeyTag(journal.findOrphan(receipt.leaf().sequence() - 1), receipt.leaf());
     }
 
     private Digest computeTagDigest(Tags.Kind kind, Request request) {

@@ -112,8 +112,8 @@ final class RequestBatch {
             outcomesByKey.put(request.key(), row);
         } else {
             checkClusterLimits(request);
-            // An expiry's entry names neither the payload nor the key.
-            boolean needsTag = context.supportsTags() && (request.deadline() != null || !request.isKeyReference());
+            // A receipt has only its payload's digest, which identifies no key that is repeated with other bytes.
+            boolean needsTag = context.supportsTags();
             int sequenceCount = needsTag ? 2 : 1;
             checkCapacity(sequenceCount);
             PendingKey pending = new PendingKey(
@@ -179,7 +179,9 @@ final class RequestBatch {
         PendingKey pending = table.findByKey(request.key());
         if (pending == null) {
             OutcomeRow row = Objects.requireNonNull(outcomesByKey.get(request.key()));
-            checkPayload(request, row.binding());
+            if (row.isPayloadKnown()) {
+                checkPayload(request, row.binding());
+            }
             if (row.receipt() == null) {
                 throw new ClientException(
                         ErrorCode.PRUNED,

@@ -71,7 +71,7 @@ final class Session implements AutoCloseable {
                 .forEach(row ->
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
-        unattributedEntries = new UnattributedEntries(context, counters);
+        unattributedEntries = new UnattributedEntries(context, journal);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
         changedKeys.addAll(table.listKeys());
         markDisplacedKeys();
@@ -82,6 +82,9 @@ final class Session implements AutoCloseable {
 
     void runStep(List<Request> requests) throws SQLException {
         GatewayStart history = isRevoked() ? null : link.getHistory();
+        if (history != null && link.getGateway() == null && isWaitingForActivation()) {
+            history = null;
+        }
         if (history != null) {
             int maxCount =
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
@@ -198,9 +201,8 @@ final class Session implements AutoCloseable {
             replayedOrdinal = counters.nextOrdinal;
             replayDeadlineNanos = System.nanoTime() + REPLAY_STALL_TIMEOUT.toNanos();
         }
-        return (counters.nextOrdinal >= history.nextOrdinal()
-                        || (replayDeadlineNanos - System.nanoTime() <= 0 && !canSkipReceipts(history)))
-                && !isWaitingForActivation();
+        return counters.nextOrdinal >= history.nextOrdinal()
+                || (replayDeadlineNanos - System.nanoTime() <= 0 && !canSkipReceipts(history));
     }
 
     private boolean isWaitingForActivation() {
@@ -226,7 +228,7 @@ final class Session implements AutoCloseable {
     /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
     private void cancelUnorderableKeys() {
         Committee committee = context.committees().getCommittee();
-        if (committee.equals(checkedCommittee) || !context.committees().isCurrent() || isWaitingForActivation()) {
+        if (committee.equals(checkedCommittee) || !context.committees().isCurrent()) {
             return;
         }
         checkedCommittee = committee;
@@ -375,15 +377,15 @@ final class Session implements AutoCloseable {
     }
 
     /** Returns whether the entry is foreign. An active instance stops at one; its next start finds it again. */
-    private boolean checkEntry(Receipt receipt, GatewayStart history) {
+    private boolean checkEntry(Receipt receipt, GatewayStart history) throws SQLException {
         EntryLeaf leaf = receipt.leaf();
         PendingKey pending = table.findBySequence(leaf.sequence());
         boolean isForeign = pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
         if (phase != Phase.ACTIVE) {
-            if ((leaf.isExpiry() || Tags.isUntaggedCancellation(leaf))
-                    && (pending == null || isForeign)
-                    && !fence.mayBeOwnCancellation(leaf, pending != null, history)) {
-                unattributedEntries.recordForeignCancellation(receipt);
+            if (Tags.isUntaggedCancellation(leaf)
+                    ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending != null, history)
+                    : isForeign) {
+                unattributedEntries.recordForeignEntry(receipt);
             }
             fence.recordEntry(leaf, isForeign, history);
         } else if (isForeign) {

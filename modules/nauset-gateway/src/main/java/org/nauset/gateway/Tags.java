@@ -3,6 +3,7 @@ package org.nauset.gateway;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
@@ -57,6 +58,13 @@ final class Tags {
         return null;
     }
 
+    /** Whether previous, which has the number before the entry's, names its key. No entry is signed before its tag is final. */
+    static boolean isKeyTag(@Nullable Receipt previous, EntryLeaf entry) {
+        return previous != null
+                && findKind(previous.leaf()) == Kind.KEY
+                && previous.leaf().ordinal() < entry.ordinal();
+    }
+
     static boolean isUntaggedCancellation(EntryLeaf leaf) {
         return leaf.kind() == EntryKind.CANCELLATION && leaf.payloadDigest().equals(EMPTY_DIGEST);
     }
@@ -68,7 +76,7 @@ final class Tags {
 
     /**
      * Whether key is the payload's reference: its first UUID or, without one, the first of its longest words. A payload has at
-     * most one reference, so that key needs no tag.
+     * most one reference, so an instruction without a tag counts as that key's.
      */
     static boolean isReference(String key, Bytes payload) {
         String text =

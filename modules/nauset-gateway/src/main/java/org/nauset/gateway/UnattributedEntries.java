@@ -1,11 +1,17 @@
 package org.nauset.gateway;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,20 +26,27 @@ final class UnattributedEntries {
     private static final Duration MAX_OUTAGE = Duration.ofDays(7);
 
     private final SessionContext context;
+    private final Journal journal;
     private final JournalCounters counters;
+    /** The numbers after the foreign key tags of this session, until their entries arrive. It saves a query for each. */
+    private final Set<Long> taggedSequences = new HashSet<>();
 
-    UnattributedEntries(SessionContext context, JournalCounters counters) {
+    UnattributedEntries(SessionContext context, Journal journal) {
         this.context = context;
-        this.counters = counters;
+        this.journal = journal;
+        counters = journal.getCounters();
     }
 
-    /** Gets each expiry and untagged cancellation that is not this journal's. Those of an instance with tags are attributed, or end no key. */
-    void recordForeignCancellation(Receipt receipt) {
+    /** Gets each entry that is not this journal's, before it is stored as an orphan. */
+    void recordForeignEntry(Receipt receipt) throws SQLException {
+        EntryLeaf leaf = receipt.leaf();
         BlockHeader header = receipt.checkpoint().header();
-        if (counters.ownFenceEndSequence == JournalCounters.FORMAT_1_FENCE_END
-                || context.committees().getProtocolVersion(header.height()) < Committee.TAG_PROTOCOL_VERSION) {
+        boolean isTagged = taggedSequences.remove(leaf.sequence());
+        if (Tags.findKind(leaf) == Tags.Kind.KEY) {
+            taggedSequences.add(leaf.sequence() + 1);
+        } else if (!isTagged && mayBeUntaggedOutcome(leaf, header.height())) {
             recordEntry(
-                    receipt.leaf().ordinal(),
+                    leaf.ordinal(),
                     Math.min(System.currentTimeMillis(), header.timestampMillis() + MAX_OUTAGE.toMillis()));
         }
     }
@@ -62,5 +75,21 @@ final class UnattributedEntries {
                 ? null
                 : "unknown keys are refused until " + endTime + ", because the journal cannot attribute the entry with"
                         + " ordinal=" + counters.unattributedOrdinal + ", which may be a lost key's outcome";
+    }
+
+    private boolean mayBeUntaggedOutcome(EntryLeaf leaf, long height) throws SQLException {
+        boolean mayFollowFormat1 = counters.ownFenceEndSequence == JournalCounters.FORMAT_1_FENCE_END;
+        boolean precedesTags = context.committees().getProtocolVersion(height) < Committee.TAG_PROTOCOL_VERSION;
+        if (leaf.kind() == EntryKind.CANCELLATION && !leaf.isExpiry()) {
+            // An instance with tags cancels no key without one.
+            return Tags.isUntaggedCancellation(leaf) && (mayFollowFormat1 || precedesTags);
+        }
+        // An instruction that was signed before the activation can be ordered after it. On a cluster that has always
+        // had tags,
+        // one without a tag is from another program, such as `nauset submit`, and has no key.
+        return (mayFollowFormat1
+                        || !context.committees().hasStartedWithTags()
+                        || (precedesTags && counters.ownFenceEndSequence > 0))
+                && !Tags.isKeyTag(journal.findOrphan(leaf.sequence() - 1), leaf);
     }
 }

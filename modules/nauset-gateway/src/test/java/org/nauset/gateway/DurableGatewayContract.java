@@ -159,20 +159,20 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         copyJournal("a", "backup");
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
-        List<DurableSubmission> lost = submitKeys(first, 0, MAX_PENDING_SPAN);
+        List<DurableSubmission> lost = submitKeys(first, 0, MAX_KEY_COUNT);
         assertRefused(first.submit("excess", createPayload(99)), ErrorCode.OVERLOADED);
         assertRefused(first.find("excess"), ErrorCode.NOT_FOUND);
         endCensorship(first);
 
         DurableGateway second = openActiveGateway("backup");
-        int lastIndex = MAX_PENDING_SPAN - 1;
+        int lastIndex = MAX_KEY_COUNT - 1;
         payKeys(second, lastIndex, 1);
         // The same bytes as the envelope that a validator could still hold.
         FakeCluster.waitForOutcome(
                 cluster.openGateway(0).submit(lost.get(lastIndex).sequence(), createPayload(lastIndex)));
         assertThat(listOrderedPayloads()).containsOnlyOnce(createPayload(lastIndex));
-        payKeys(second, 0, MAX_PENDING_SPAN);
-        assertOrderedOnce(MAX_PENDING_SPAN);
+        payKeys(second, 0, MAX_KEY_COUNT);
+        assertOrderedOnce(MAX_KEY_COUNT);
     }
 
     @Test
@@ -311,7 +311,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         committees.sequenceWindow = 256;
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, MAX_PENDING_SPAN);
+        submitKeys(first, 0, MAX_KEY_COUNT);
         first.close();
         executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
         startTimeout = Duration.ZERO;
@@ -324,8 +324,8 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         }
         setBehavior(Behavior.HONEST);
 
-        payKeys(openActiveGateway("a"), 0, MAX_PENDING_SPAN);
-        assertOrderedOnce(MAX_PENDING_SPAN);
+        payKeys(openActiveGateway("a"), 0, MAX_KEY_COUNT);
+        assertOrderedOnce(MAX_KEY_COUNT);
     }
 
     @Test
@@ -377,11 +377,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     @Test
     void journalSurvivesAStopWhileItsPrunedReceiptIsInDoubt() throws Exception {
         DurableGateway first = openActiveGateway("a");
-        setBehavior(Behavior.WITHHOLD);
-        submitKeys(first, 0, 1);
-        waitUntil(() -> listOrderedPayloads().size() == 1);
-        first.close();
-        setBehavior(Behavior.HONEST);
+        orderLastKeyAfterClose(first, 0, 1);
         pruneHistory();
         cluster.getValidator(3).crash();
         int entryCount = cluster.getLedger().getEntries().size();
@@ -398,11 +394,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     @Test
     void replayOfAPendingKeyLeavesAValidatorThatWithholdsTheReceipts() throws Exception {
         DurableGateway first = openActiveGateway("a");
-        setBehavior(Behavior.WITHHOLD);
-        submitKeys(first, 0, 1);
-        waitUntil(() -> listOrderedPayloads().size() == 1);
-        first.close();
-        setBehavior(Behavior.HONEST);
+        orderLastKeyAfterClose(first, 0, 1);
         cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
 
         payKeys(openActiveGateway("a"), 0, 2);
@@ -413,12 +405,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     void prunedReceiptCostsOnlyItsOwnKey() throws Exception {
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
-        setBehavior(Behavior.CENSOR);
-        long sequence = submitKeys(first, 1, 2).get(1).sequence();
-        endCensorship(first);
-        Gateway validator = cluster.openGateway(0);
-        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(2)));
-        validator.close();
+        orderLastKeyAfterClose(first, 1, 2);
         pruneHistory();
 
         DurableGateway second = openActiveGateway("a");
@@ -493,6 +480,20 @@ abstract class DurableGatewayContract extends StaleJournalContract {
             assertThat(journal.readPendingRows()).isEqualTo(rows);
             assertThat(faults.heartbeatCount.get()).isGreaterThanOrEqualTo(16);
         }
+    }
+
+    /** Leaves count pending rows, of which only the last is in the order. */
+    private void orderLastKeyAfterClose(DurableGateway gateway, int firstIndex, int count) {
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(gateway, firstIndex, count).get(count - 1).sequence();
+        endCensorship(gateway);
+        int lastIndex = firstIndex + count - 1;
+        Bytes tag =
+                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + lastIndex);
+        Gateway validator = cluster.openGateway(0);
+        FakeCluster.waitForOutcome(validator.cancel(sequence - 1, tag));
+        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(lastIndex)));
+        validator.close();
     }
 
     private int countEnvelopes() {

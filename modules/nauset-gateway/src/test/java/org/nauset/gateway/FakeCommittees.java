@@ -47,6 +47,11 @@ final class FakeCommittees implements CommitteeSource {
     }
 
     @Override
+    public boolean hasStartedWithTags() {
+        return getProtocolVersion(1) >= Committee.TAG_PROTOCOL_VERSION;
+    }
+
+    @Override
     public boolean isCurrent() {
         return isCurrent;
     }

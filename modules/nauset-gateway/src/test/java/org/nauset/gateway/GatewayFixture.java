@@ -38,6 +38,10 @@ import org.nauset.protocol.grpc.ErrorCode;
 abstract class GatewayFixture {
     static final int MAX_PENDING_SPAN = 32;
     static final int MIN_RESERVED_COUNT = 4;
+    /** A key takes two sequence numbers. */
+    static final int MAX_KEY_COUNT = MAX_PENDING_SPAN / 2;
+
+    static final int RESERVED_KEY_COUNT = MIN_RESERVED_COUNT / 2;
 
     FakeCluster cluster;
     FakeCommittees committees;
@@ -123,7 +127,7 @@ abstract class GatewayFixture {
                         error -> assertThat(error.getCode()).isEqualTo(expectedCode));
     }
 
-    /** The key "k" + index is its reference, so that key needs no tag. */
+    /** The key "k" + index is its reference. */
     static Bytes createPayload(long index) {
         return Bytes.wrap(("k" + index + " = 1").getBytes(StandardCharsets.US_ASCII));
     }

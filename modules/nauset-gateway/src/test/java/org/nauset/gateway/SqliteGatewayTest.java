@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,7 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 class SqliteGatewayTest extends DurableGatewayContract {
@@ -82,19 +80,6 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @Test
-    @ExpectedToFail("a receipt has only the payload's digest, and a gateway key cannot read the payload")
-    void lostReferenceKeyRefusesAnotherPayload() throws Exception {
-        DurableGateway first = openActiveGateway("a");
-        payKeys(first, 0, 1);
-        first.close();
-
-        DurableGateway second = openActiveGateway("empty");
-        assertThatThrownBy(() ->
-                        waitForResult(second.submit("k0", Bytes.wrap("k0 = 2".getBytes(StandardCharsets.US_ASCII)))))
-                .hasCauseInstanceOf(KeyConflictException.class);
-    }
-
-    @Test
     @ExpectedToFail("a pruned entry under a fenced number may be the payment of a lost key")
     void journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning() throws Exception {
         interruptFence("a");
@@ -140,7 +125,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     void orderedGatewayFinalizesTaggedKeysInTheOrderOfTheirSubmission() throws Exception {
         gatewaySettings = gatewaySettings.withOrdered(true);
         DurableGateway gateway = openActiveGateway("a");
-        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(0, MAX_PENDING_SPAN / 2)
+        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(0, MAX_KEY_COUNT)
                 .mapToObj(index -> gateway.submit("tagged" + index, createPayload(index)))
                 .toList();
         assertThat(replies.stream()

@@ -34,29 +34,31 @@ import org.nauset.protocol.grpc.ErrorCode;
 /** What holds on every database after the journal has lost rows. */
 abstract class StaleJournalContract extends GatewayFixture {
     private static final Bytes EQUAL_PAYLOAD = createPayload(0);
+    /** Its reference is the key "k0" too. */
+    private static final Bytes OTHER_PAYLOAD = Bytes.wrap("k0 = 2".getBytes(StandardCharsets.US_ASCII));
     /** The documented command. */
     private static final String ACCEPT_UNKNOWN_KEYS_SQL =
             "UPDATE nauset_gateway SET unattributed_millis = 0, generation = 0";
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, MAX_PENDING_SPAN / 2})
+    @ValueSource(ints = {0, 1, MAX_KEY_COUNT / 2})
     void rollbackInPlaceFencesEveryWithheldInstruction(int earlierKeyCount) throws Exception {
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, earlierKeyCount);
         setBehavior(Behavior.CENSOR);
         executeBackup("a", "snapshot");
-        List<DurableSubmission> lost = submitKeys(first, earlierKeyCount, MAX_PENDING_SPAN);
+        List<DurableSubmission> lost = submitKeys(first, earlierKeyCount, MAX_KEY_COUNT);
         List<DurableSubmission> signed = lost.subList(0, countSignedKeys(first, "k" + earlierKeyCount));
         first.close();
         copyJournal("snapshot", "a");
         setBehavior(Behavior.HONEST);
 
         DurableGateway second = openActiveGateway("a");
-        assertThat(signed).hasSizeGreaterThanOrEqualTo(MIN_RESERVED_COUNT);
+        assertThat(signed).hasSizeGreaterThanOrEqualTo(RESERVED_KEY_COUNT);
         payKeys(second, earlierKeyCount + signed.size() - 1, 1);
         releaseInstructions(signed, earlierKeyCount);
-        payKeys(second, earlierKeyCount, MAX_PENDING_SPAN);
-        assertOrderedOnce(earlierKeyCount + MAX_PENDING_SPAN);
+        payKeys(second, earlierKeyCount, MAX_KEY_COUNT);
+        assertOrderedOnce(earlierKeyCount + MAX_KEY_COUNT);
     }
 
     @Test
@@ -64,27 +66,27 @@ abstract class StaleJournalContract extends GatewayFixture {
         // Its fence has the numbers that a second empty journal would cancel too.
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
-        List<DurableSubmission> signed = submitKeys(first, 0, MIN_RESERVED_COUNT);
+        List<DurableSubmission> signed = submitKeys(first, 0, RESERVED_KEY_COUNT);
         closeConnections(first);
         setBehavior(Behavior.LOW_HINT);
 
         DurableGateway second = openActiveGateway("empty");
         setBehavior(Behavior.HONEST);
-        payKeys(second, MIN_RESERVED_COUNT - 1, 1);
+        payKeys(second, RESERVED_KEY_COUNT - 1, 1);
         releaseInstructions(signed, 0);
-        payKeys(second, 0, MIN_RESERVED_COUNT);
-        assertOrderedOnce(MIN_RESERVED_COUNT);
+        payKeys(second, 0, RESERVED_KEY_COUNT);
+        assertOrderedOnce(RESERVED_KEY_COUNT);
     }
 
     @Test
     void fenceEndsWithoutLookingUpTheNumbersWhoseReceiptsItHas() throws Exception {
         DurableGateway first = openActiveGateway("a");
-        payKeys(first, 0, MAX_PENDING_SPAN);
+        payKeys(first, 0, MAX_KEY_COUNT);
         first.close();
         setBehavior(Behavior.LOW_HINT);
 
-        payKeys(openActiveGateway("empty"), 0, MAX_PENDING_SPAN + 1);
-        assertOrderedOnce(MAX_PENDING_SPAN + 1);
+        payKeys(openActiveGateway("empty"), 0, MAX_KEY_COUNT + 1);
+        assertOrderedOnce(MAX_KEY_COUNT + 1);
     }
 
     @Test
@@ -92,15 +94,15 @@ abstract class StaleJournalContract extends GatewayFixture {
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, MAX_PENDING_SPAN);
-        waitForResult(first.cancel("k" + (MAX_PENDING_SPAN - 1)));
+        submitKeys(first, 0, MAX_KEY_COUNT);
+        waitForResult(first.cancel("k" + (MAX_KEY_COUNT - 1)));
         endCensorship(first);
         DurableGateway second = openActiveGateway("replica");
-        payKeys(second, MAX_PENDING_SPAN - 2, 2);
+        payKeys(second, MAX_KEY_COUNT - 2, 2);
         second.close();
 
-        payKeys(openActiveGateway("a"), 0, MAX_PENDING_SPAN);
-        assertOrderedOnce(MAX_PENDING_SPAN);
+        payKeys(openActiveGateway("a"), 0, MAX_KEY_COUNT);
+        assertOrderedOnce(MAX_KEY_COUNT);
     }
 
     @Test
@@ -108,14 +110,14 @@ abstract class StaleJournalContract extends GatewayFixture {
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, MAX_PENDING_SPAN);
+        submitKeys(first, 0, MAX_KEY_COUNT);
         endCensorship(first);
         DurableGateway second = openActiveGateway("replica");
-        payKeys(second, MAX_PENDING_SPAN - 1, 1);
+        payKeys(second, MAX_KEY_COUNT - 1, 1);
         second.close();
         revokeKey(cluster.getGatewayCredentials(0));
 
-        payKeys(openActiveGateway("a"), MAX_PENDING_SPAN - 1, 1);
+        payKeys(openActiveGateway("a"), MAX_KEY_COUNT - 1, 1);
     }
 
     @Test
@@ -162,7 +164,78 @@ abstract class StaleJournalContract extends GatewayFixture {
         DurableGateway second = openActiveGateway("a");
         assertThat(cluster.getLedger().getEntries()).hasSize(2 * (MIN_RESERVED_COUNT + 1));
         payKeys(second, 0, 1);
-        assertThat(cluster.getLedger().getEntries()).hasSize(2 * (MIN_RESERVED_COUNT + 1) + 1);
+        assertThat(cluster.getLedger().getEntries()).hasSize(2 * (MIN_RESERVED_COUNT + 1) + 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "empty"})
+    void lostReferenceKeyRefusesAnotherPayload(String journalName) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "backup");
+        payKeys(first, 0, 1);
+        first.close();
+
+        DurableGateway second = openActiveGateway(journalName);
+        assertThatThrownBy(() -> waitForResult(second.submit("k0", OTHER_PAYLOAD)))
+                .hasCauseInstanceOf(KeyConflictException.class);
+        payKeys(second, 0, 2);
+        assertOrderedOnce(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostUntaggedPaymentRefusesUnknownKeys(boolean isOrderedAfterActivation) throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "backup");
+        payKeys(first, 0, 1);
+        long paymentHeight = getHeight(first, "k0");
+        first.close();
+        if (isOrderedAfterActivation) {
+            committees.lastUntaggedHeight = paymentHeight - 1;
+            committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        }
+
+        DurableGateway second = openActiveGateway("backup");
+        assertThatThrownBy(() -> waitForResult(second.submit("k0", OTHER_PAYLOAD)))
+                .hasCauseInstanceOf(AmbiguousKeyException.class);
+        payKeys(second, 0, 1);
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void restoreOnAnUpgradedClusterAcceptsNewKeysIfTheLostOnesHaveTags() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        executeBackup("a", "backup");
+        committees.lastUntaggedHeight = getHeight(first, "k0");
+        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        payKeys(first, 1, 2);
+        waitForOutcome(first.submit("expired", createPayload(9), Instant.ofEpochSecond(1)));
+        first.close();
+
+        payKeys(openActiveGateway("backup"), 0, 4);
+        assertOrderedOnce(4);
+    }
+
+    @Test
+    void gatewayKeyThatAnotherProgramHasUsedAcceptsNewKeysOnANewCluster() throws Exception {
+        FakeCluster.waitForOutcome(cluster.openGateway(0).submit(0, createPayload(0)));
+
+        payKeys(openActiveGateway("empty"), 0, 2);
+        assertOrderedOnce(2);
+    }
+
+    @Test
+    void lostExpiredKeyIsNotBoundToThePayloadOfItsFirstRetry() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        Outcome expiry = waitForOutcome(first.submit("k0", createPayload(0), Instant.ofEpochSecond(1)));
+        first.close();
+
+        DurableGateway second = openActiveGateway("empty");
+        assertThat(waitForOutcome(second.submit("k0", OTHER_PAYLOAD))).isEqualTo(expiry);
+        assertThat(waitForOutcome(second.submit("k0", createPayload(0)))).isEqualTo(expiry);
     }
 
     @Test
@@ -364,10 +437,10 @@ abstract class StaleJournalContract extends GatewayFixture {
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, MAX_PENDING_SPAN);
+        submitKeys(first, 0, MAX_KEY_COUNT);
         endCensorship(first);
         DurableGateway second = openActiveGateway("replica");
-        payKeys(second, MAX_PENDING_SPAN - 1, 1);
+        payKeys(second, MAX_KEY_COUNT - 1, 1);
         second.close();
         pruneHistory();
 
@@ -405,15 +478,15 @@ abstract class StaleJournalContract extends GatewayFixture {
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
-        submitKeys(first, 0, MAX_PENDING_SPAN);
+        submitKeys(first, 0, MAX_KEY_COUNT);
         closeConnections(first);
         interruptFence("a");
         DurableGateway second = openActiveGateway("replica");
-        payKeys(second, MAX_PENDING_SPAN - 1, 1);
+        payKeys(second, MAX_KEY_COUNT - 1, 1);
         second.close();
         pruneHistory();
 
-        assertAmbiguous(openActiveGateway("a"), MAX_PENDING_SPAN - 1);
+        assertAmbiguous(openActiveGateway("a"), MAX_KEY_COUNT - 1);
         assertThat(listOrderedPayloads()).hasSize(1);
     }
 
@@ -476,14 +549,18 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     @Test
-    void restoreWithoutALostCancellationAcceptsNewKeysInProtocolVersion2() throws Exception {
+    void restoreWithoutALostEntryAcceptsNewKeysInProtocolVersion2() throws Exception {
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
         fencePaddingCount = 3;
         interruptFence("a");
         FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(1));
         DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 1, 1);
         executeBackup("a", "backup");
-        payKeys(first, 0, 2);
+        setBehavior(Behavior.HONEST);
+        payKeys(first, 1, 1);
         first.close();
 
         payKeys(openActiveGateway("backup"), 0, 4);
@@ -552,6 +629,10 @@ abstract class StaleJournalContract extends GatewayFixture {
     void interruptFence(String journalName) throws Exception {
         setBehavior(Behavior.CENSOR);
         endCensorship(openFencingGateway(journalName));
+    }
+
+    private static long getHeight(DurableGateway gateway, String key) {
+        return waitForOutcome(gateway.find(key)).receipt().checkpoint().header().height();
     }
 
     private static int countSignedKeys(DurableGateway gateway, String pendingKey) {

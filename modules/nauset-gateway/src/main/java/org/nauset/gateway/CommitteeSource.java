@@ -1,5 +1,6 @@
 package org.nauset.gateway;
 
+import java.util.concurrent.CompletableFuture;
 import org.nauset.protocol.genesis.Committee;
 
 /** What an instance knows about the cluster's protocol version and limits. Thread-safe; no method blocks. */
@@ -13,8 +14,8 @@ interface CommitteeSource extends AutoCloseable {
     /** Whether the cluster activated protocol version 3 as a new one, so that no earlier release has served on it. */
     boolean hasStartedWithTags();
 
-    /** Whether a validator has recently confirmed it, so that it can justify a permanent refusal. */
-    boolean isCurrent();
+    /** Completes with true once a quorum has reported its epoch after this call, so that the committee can justify a permanent refusal. */
+    CompletableFuture<Boolean> confirmCommittee();
 
     /** Whether the cluster may be so new that it is about to activate the newest protocol version. */
     boolean isActivationExpected();

@@ -1,6 +1,15 @@
 package org.nauset.gateway;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
@@ -15,7 +24,10 @@ final class CommitteeWatcher implements CommitteeSource {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommitteeWatcher.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration NEW_CLUSTER_POLL_INTERVAL = Duration.ofMillis(250);
-    private static final Duration ANSWER_VALIDITY = Duration.ofSeconds(10);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+    /** Each confirmation connects to every validator. */
+    private static final Duration MIN_CONFIRMATION_INTERVAL = Duration.ofMillis(250);
+
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
     /** A new cluster activates the newest version by itself, well before this height. */
     private static final long NEW_CLUSTER_HEIGHT = 200;
@@ -23,8 +35,11 @@ final class CommitteeWatcher implements CommitteeSource {
     private final ClientContext context;
     private final HedgedCaller caller;
     private final Thread thread = new Thread(this::pollEpochs, "nauset-journal-epochs");
-    private volatile long answerExpiryNanos = System.nanoTime();
+    private final ExecutorService confirmationExecutor =
+            Executors.newSingleThreadExecutor(CallbackGuard.createThreadFactory("nauset-journal-confirmation"));
     private volatile boolean isClusterNew = true;
+    /** The confirmation that has not started yet. Guarded by this. */
+    private @Nullable CompletableFuture<Boolean> nextConfirmation;
 
     CommitteeWatcher(ClientContext context, Credentials credentials) {
         this.context = context;
@@ -54,8 +69,12 @@ final class CommitteeWatcher implements CommitteeSource {
     }
 
     @Override
-    public boolean isCurrent() {
-        return answerExpiryNanos - System.nanoTime() > 0;
+    public synchronized CompletableFuture<Boolean> confirmCommittee() {
+        if (nextConfirmation == null) {
+            nextConfirmation = new CompletableFuture<>();
+            confirmationExecutor.execute(this::runConfirmation);
+        }
+        return nextConfirmation;
     }
 
     @Override
@@ -67,29 +86,65 @@ final class CommitteeWatcher implements CommitteeSource {
     public void close() {
         thread.interrupt();
         caller.close();
+        // A queued confirmation still runs, and fails at once.
+        confirmationExecutor.shutdown();
+    }
+
+    private void runConfirmation() {
+        CompletableFuture<Boolean> confirmation;
+        synchronized (this) {
+            confirmation = Objects.requireNonNull(nextConfirmation);
+            nextConfirmation = null;
+        }
+        try {
+            confirmation.complete(askQuorum());
+        } finally {
+            confirmation.complete(false);
+        }
+        Uninterruptibles.sleepUninterruptibly(MIN_CONFIRMATION_INTERVAL);
+    }
+
+    /** One validator may be cut off from a change, or deny it. A quorum includes an honest one that took part. */
+    private boolean askQuorum() {
+        Set<Integer> answeringIndexes = ConcurrentHashMap.newKeySet();
+        try {
+            caller.callQuorum(
+                    connection -> connection
+                            .requestStatus(CONFIRMATION_TIMEOUT)
+                            .thenRun(() -> answeringIndexes.add(connection.getValidatorIndex())),
+                    "no validator answered");
+        } catch (ClientException error) {
+            LOGGER.debug("Confirming the epoch failed: {}", error.getMessage());
+        }
+        Committee committee = getCommittee();
+        return committee.members().stream()
+                        .filter(member -> answeringIndexes.contains(member.index()))
+                        .count()
+                >= committee.getQuorumSize();
     }
 
     private void pollEpochs() {
         try {
             while (true) {
-                fetchEpochs();
+                boolean hasAnswer = tryFetchEpochs();
                 Thread.sleep(
-                        (isCurrent() && isActivationExpected() ? NEW_CLUSTER_POLL_INTERVAL : POLL_INTERVAL).toMillis());
+                        (hasAnswer && isActivationExpected() ? NEW_CLUSTER_POLL_INTERVAL : POLL_INTERVAL).toMillis());
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void fetchEpochs() {
+    private boolean tryFetchEpochs() {
         try {
             // The reply is delayed until the context has verified the validator's epoch.
             ValidatorStatus status = caller.callAnyValidator(
                     connection -> connection.requestStatus(QUERY_TIMEOUT), QUERY_TIMEOUT, "no validator answered");
             isClusterNew = status.getProtocolVersion() > 0 && status.getCertifiedHeight() < NEW_CLUSTER_HEIGHT;
-            answerExpiryNanos = System.nanoTime() + ANSWER_VALIDITY.toNanos();
+            return true;
         } catch (ClientException error) {
             LOGGER.debug("Fetching the epochs failed: {}", error.getMessage());
+return false;
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.nauset.gateway;
 
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,7 +70,9 @@ final class RequestBatch {
                 DurableSubmission submission = applyToKnownKey(request);
                 replies.add(() -> request.reply().complete(submission));
             } catch (ClientException | KeyConflictException | AmbiguousKeyException refusal) {
-                replies.add(() -> request.reply().completeExceptionally(refusal));
+                replies.add(refusal instanceof ClientException error && error.getCode() == ErrorCode.MALFORMED
+                ? () -> refuseAfterConfirmation(context, request)
+                : () -> request.reply().completeExceptionally(refusal));
             }
         }
         reserveSequences();
@@ -142,22 +145,30 @@ final class RequestBatch {
     }
 
     private void checkClusterLimits(Request request) {
-        // Read first, so that it cannot vouch for an older committee.
-        boolean isCurrent = context.committees().isCurrent();
-        String violation;
-        if (request.payload().getLength() > context.getMaxPayloadBytes()) {
-            violation = "payload_bytes=" + request.payload().getLength() + " exceeds max_payload_bytes="
-                    + context.getMaxPayloadBytes();
-        } else if (request.deadline() != null && !context.supportsDeadlines()) {
-            violation = "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has "
-                    + context.committees().getCommittee().protocolVersion();
-        } else {
-            return;
+        String violation = context.describeLimitViolation(request.payload().getLength(), request.deadline());
+        if (violation != null) {
+            throw new ClientException(ErrorCode.MALFORMED, violation);
         }
-        throw isCurrent
-                ? new ClientException(ErrorCode.MALFORMED, violation)
-                : new ClientException(
-                        ErrorCode.UNAVAILABLE, violation + ", but no validator has confirmed that recently");
+    }
+
+    /** A caller does not repeat a MALFORMED request, so a quorum must confirm the limits first. The payload is not retained. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A confirmation does not fail.
+    private static void refuseAfterConfirmation(SessionContext context, Request request) {
+        int payloadBytes = request.payload().getLength();
+        Instant deadline = request.deadline();
+        CompletableFuture<DurableSubmission> reply = request.reply();
+        context.committees().confirmCommittee().thenAccept(isConfirmed -> {
+            String violation = context.describeLimitViolation(payloadBytes, deadline);
+            if (violation != null && isConfirmed) {
+                reply.completeExceptionally(new ClientException(ErrorCode.MALFORMED, violation));
+            } else {
+                reply.completeExceptionally(new ClientException(
+                        ErrorCode.UNAVAILABLE,
+                        violation == null
+                                ? "the cluster's limits have changed; submit the key again"
+                                : violation + ", but no quorum of validators has confirmed that"));
+            }
+        });
     }
 
     private void checkCapacity(int sequenceCount) {

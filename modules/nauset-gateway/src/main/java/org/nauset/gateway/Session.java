@@ -228,13 +228,12 @@ final class Session implements AutoCloseable {
     /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
     private void cancelUnorderableKeys() {
         Committee committee = context.committees().getCommittee();
-        if (committee.equals(checkedCommittee) || !context.committees().isCurrent()) {
+        if (committee.equals(checkedCommittee)) {
             return;
         }
         checkedCommittee = committee;
         for (PendingKey pending : table.listKeys()) {
-            if ((pending.payload.getLength() > context.getMaxPayloadBytes()
-                            || (pending.binding.deadline() != null && !context.supportsDeadlines()))
+if (context.describeLimitViolation(pending.payload.getLength(), pending.binding.deadline()) != null
                     && pending.requestCancellation()) {
                 LOGGER.warn("Cancelling idempotency_key={}, which exceeds the cluster's limits", pending.binding.key());
                 changedKeys.add(pending);

@@ -3,6 +3,8 @@ package org.nauset.gateway;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import java.util.function.IntSupplier;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -66,8 +68,17 @@ record SessionContext(
         return committees.getCommittee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION;
     }
 
-    boolean supportsDeadlines() {
-        return committees.getCommittee().protocolVersion() >= Committee.EXPIRY_PROTOCOL_VERSION;
+    /** Returns null if the newest known committee accepts such an instruction. */
+    @Nullable
+    String describeLimitViolation(int payloadBytes, @Nullable Instant deadline) {
+        int maxPayloadBytes = getMaxPayloadBytes();
+        if (payloadBytes > maxPayloadBytes) {
+            return "payload_bytes=" + payloadBytes + " exceeds max_payload_bytes=" + maxPayloadBytes;
+        }
+        int protocolVersion = committees.getCommittee().protocolVersion();
+        return deadline != null && protocolVersion < Committee.EXPIRY_PROTOCOL_VERSION
+                ? "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has " + protocolVersion
+                : null;
     }
 
     int getMaxPayloadBytes() {

@@ -1,5 +1,6 @@
 package org.nauset.gateway;
 
+import java.util.concurrent.CompletableFuture;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
@@ -13,6 +14,8 @@ final class FakeCommittees implements CommitteeSource {
     volatile int sequenceWindow;
     volatile boolean isCurrent = true;
     volatile boolean isActivationExpected;
+    /** Stands for the epochs that a confirmation reveals. */
+    volatile Runnable confirmationHandler = () -> {};
 
     private final Committee first;
 
@@ -52,8 +55,9 @@ final class FakeCommittees implements CommitteeSource {
     }
 
     @Override
-    public boolean isCurrent() {
-        return isCurrent;
+    public CompletableFuture<Boolean> confirmCommittee() {
+        confirmationHandler.run();
+        return CompletableFuture.completedFuture(isCurrent);
     }
 
     @Override

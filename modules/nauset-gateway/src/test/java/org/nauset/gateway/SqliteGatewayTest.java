@@ -15,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.client.ClientException;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
@@ -55,6 +57,34 @@ class SqliteGatewayTest extends DurableGatewayContract {
                     .join());
             assertRefused(gateway.find("k"), ErrorCode.NOT_FOUND);
         }
+    }
+
+    @Test
+    void oneValidatorDoesNotConfirmThePayloadLimit() {
+        try (DurableGateway gateway = DurableGateway.open(
+                cluster.getContext(), cluster.getGatewayCredentials(0), GatewaySettings.DEFAULTS, getJournal("a"))) {
+            waitForPhase(gateway, DurableStatus.Phase.ACTIVE);
+            Bytes payload = Bytes.wrap(new byte[gateway.getMaxPayloadBytes() + 1]);
+            FakeCluster.waitUntil(() -> gateway.submit("k", payload)
+                    .handle((submission, failure) ->
+                            failure instanceof ClientException error && error.getCode() == ErrorCode.MALFORMED)
+                    .join());
+
+            cluster.getValidators().stream().skip(1).forEach(FakeValidator::crash);
+            assertRefused(gateway.submit("k", payload), ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void payloadWithinALimitThatTheConfirmationRevealsIsNotMalformed() throws Exception {
+        committees.maxPayloadBytes = 100;
+        DurableGateway gateway = openActiveGateway("a");
+        committees.confirmationHandler = () -> committees.maxPayloadBytes = 200;
+        Bytes payload = Bytes.wrap(new byte[200]);
+
+        assertRefused(gateway.submit("k", payload), ErrorCode.UNAVAILABLE);
+        waitForOutcome(gateway.submit("k", payload));
+        assertThat(listOrderedPayloads()).containsExactly(payload);
     }
 
     @Test

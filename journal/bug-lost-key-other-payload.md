@@ -7,7 +7,7 @@ getting 409, and the original bytes then got 409. A lost key that had expired wa
 
 **Cause.** A key that was its payload's [reference](bug-k3-equal-payload.md) had no tag, so only the payload's digest found its entry.
 
-**Fix.** From protocol version 3, every key has a tag. A lost payment without one makes the gateway refuse unknown keys, as a lost cancellation
+**Fix.** From protocol version 3, every key has a tag. A lost payment below the first tag makes the gateway refuse unknown keys, as a lost cancellation
 [does](bug-k2-cancelled-key-pays.md). On a cluster that started with version 3, such a payment is another program's, and refuses nothing. A tag
 names the next entry only if it precedes it in the order. A recovered cancellation or expiry answers every payload.
 

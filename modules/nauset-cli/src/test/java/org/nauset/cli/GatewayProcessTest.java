@@ -80,6 +80,11 @@ class GatewayProcessTest {
         }
         checkEncodedBodies();
         checkBadRequests();
+        assertThat(runCommand("export", "--config=" + layout.directory().resolve("reader.toml"))
+                        .assertSuccess()
+                        .parseLines())
+                .filteredOn(entry -> entry.get("kind").asText().equals("instruction"))
+                .hasSize(1);
     }
 
     /** Like Python's urllib, sends the whole request before it reads. */

@@ -62,6 +62,7 @@ final class ClusterLink implements AutoCloseable {
     private final List<Long> abandonedSequences = new ArrayList<>();
 
     private final long inheritedFenceEndSequence;
+    private final long fenceStartSequence;
     /** The numbers of the receipts that the session has taken. Cancelling one would only cause a lookup. */
     private final RangeSet<Long> receivedSequences = TreeRangeSet.create();
     /** A number leaves with its receipt, whether the receipt stream or a lookup delivers that. */
@@ -79,7 +80,8 @@ final class ClusterLink implements AutoCloseable {
         this.table = table;
         this.wakeUpHandler = wakeUpHandler;
         inheritedFenceEndSequence = counters.fenceEndSequence;
-        sentFenceEndSequence = counters.nextSequence;
+        fenceStartSequence = counters.nextSequence;
+        sentFenceEndSequence = fenceStartSequence;
     }
 
     void startDiscovery() {
@@ -306,7 +308,10 @@ final class ClusterLink implements AutoCloseable {
         long endSequence = Math.min(counters.fenceEndSequence, getWindowEndSequence());
         if (sentFenceEndSequence < endSequence) {
             for (long sequence : listFenceSequences(knownHistory, sentFenceEndSequence, endSequence)) {
-                cancelFenceSequence(opened, sequence, sequence == counters.fenceEndSequence - 1 ? tag : Bytes.EMPTY);
+                Bytes innerTag = (sequence == fenceStartSequence && !tag.isEmpty())
+                        ? context.createFenceStartTag()
+                        : Bytes.EMPTY;
+                cancelFenceSequence(opened, sequence, sequence == counters.fenceEndSequence - 1 ? tag : innerTag);
             }
             sentFenceEndSequence = endSequence;
         }

@@ -9,11 +9,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.query.HedgedCaller;
+import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.slf4j.Logger;
@@ -65,7 +65,10 @@ final class CommitteeWatcher implements CommitteeSource {
 
     @Override
     public boolean hasStartedWithTags() {
-        return getProtocolVersion(NEW_CLUSTER_HEIGHT) >= Committee.TAG_PROTOCOL_VERSION;
+        return context.getEpochChain().getEpochs().stream()
+                .anyMatch(epoch -> epoch.committee().epoch() <= 1
+                        && epoch.startHeight() < NEW_CLUSTER_HEIGHT
+                        && epoch.committee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION);
     }
 
     @Override
@@ -117,8 +120,8 @@ final class CommitteeWatcher implements CommitteeSource {
             LOGGER.debug("Confirming the epoch failed: {}", error.getMessage());
         }
         Committee committee = getCommittee();
-        return committee.members().stream()
-                        .filter(member -> answeringIndexes.contains(member.index()))
+        return committee.listMemberIndexes().stream()
+                        .filter(answeringIndexes::contains)
                         .count()
                 >= committee.getQuorumSize();
     }
@@ -144,7 +147,7 @@ final class CommitteeWatcher implements CommitteeSource {
             return true;
         } catch (ClientException error) {
             LOGGER.debug("Fetching the epochs failed: {}", error.getMessage());
-return false;
+            return false;
         }
     }
 }

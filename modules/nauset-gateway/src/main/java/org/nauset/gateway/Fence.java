@@ -26,6 +26,7 @@ final class Fence {
     private final SessionContext context;
     private final Journal journal;
     private final JournalCounters counters;
+    private final Bytes startTag;
     /** Null until the start; empty before protocol version 3. */
     private @Nullable Bytes tag;
 
@@ -38,6 +39,7 @@ final class Fence {
         this.context = context;
         this.journal = journal;
         counters = journal.getCounters();
+        startTag = context.createFenceStartTag();
     }
 
     void startFence(GatewayStart history) {
@@ -86,7 +88,7 @@ final class Fence {
 
     /** Whether the entry, whose number has no row, may be one of this journal's cancellations and needs no further one. */
     boolean isOwnEntry(EntryLeaf leaf) {
-        return leaf.sequence() < counters.fenceEndSequence && (Tags.isUntaggedCancellation(leaf) || hasOwnTag(leaf));
+        return leaf.sequence() < counters.fenceEndSequence && (isInnerCancellation(leaf) || hasOwnTag(leaf));
     }
 
     /** Gets every entry that has a sequence number. */
@@ -102,14 +104,19 @@ final class Fence {
         if (!isForeign) {
             return;
         }
-        if (Tags.findKind(leaf) == Tags.Kind.SESSION) {
-            extendFence(leaf.sequence() + 1 + context.limits().minReservedCount());
-        } else if (Tags.isUntaggedCancellation(leaf)) {
+        if (isInnerCancellation(leaf)) {
             // If each of these moved the span, two recovering instances would extend each other's fence for ever.
             coverPendingSpan(history.nextSequence());
+        } else if (Tags.findKind(leaf) == Tags.Kind.SESSION) {
+            extendFence(leaf.sequence() + 1 + context.limits().minReservedCount());
         } else {
             coverPendingSpan(Math.max(history.nextSequence(), leaf.sequence() + 1));
         }
+    }
+
+    /** Whether the entry may be any fence's, below its last number. */
+    private boolean isInnerCancellation(EntryLeaf leaf) {
+        return Tags.isUntaggedCancellation(leaf) || Tags.isCancellationWith(leaf, startTag);
     }
 
     private boolean hasOwnTag(EntryLeaf leaf) {

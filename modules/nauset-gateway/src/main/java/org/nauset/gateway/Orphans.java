@@ -3,14 +3,18 @@ package org.nauset.gateway;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.OutcomeRow;
+import org.nauset.gateway.internal.journal.PendingRow;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 
@@ -33,6 +37,25 @@ final class Orphans {
             }
         }
         presentDigests = journal.findOrphanDigests(digests);
+    }
+
+    /** Stores the receipts that have no pending row. One that counted as pruned returns to its key, or else displaces that. */
+    static void storeReceipts(Journal journal, Digest gatewayId, List<Receipt> receipts) throws SQLException {
+        Map<Long, Receipt> orphansBySequence = new TreeMap<>();
+        receipts.forEach(receipt -> orphansBySequence.put(receipt.leaf().sequence(), receipt));
+        List<KeyBinding> prunedBindings = journal.findPrunedBindings(List.copyOf(orphansBySequence.keySet()));
+        List<OutcomeRow> outcomes = new ArrayList<>();
+        for (KeyBinding binding : prunedBindings) {
+            PendingKey key = new PendingKey(
+                    new PendingRow(binding, Bytes.EMPTY, false, PendingRow.CancelRequest.NONE), gatewayId);
+            if (key.matchesReceipt(Objects.requireNonNull(orphansBySequence.get(binding.sequence())))) {
+                outcomes.add(new OutcomeRow(binding, orphansBySequence.remove(binding.sequence()), false));
+            }
+        }
+        journal.removeOutcomeRows(
+                prunedBindings.stream().map(KeyBinding::sequence).toList());
+        journal.addOutcomes(outcomes);
+        journal.addOrphans(List.copyOf(orphansBySequence.values()));
     }
 
     /**
@@ -100,8 +123,12 @@ final class Orphans {
         return presentDigests.contains(digest) ? journal.listOrphanSequences(digest) : List.of();
     }
 
+    /** No instance signs a key's entry before its tag is final. */
     private boolean hasKeyTag(Receipt receipt) throws SQLException {
-        return Tags.isKeyTag(journal.findOrphan(receipt.leaf().sequence() - 1), receipt.leaf());
+        Receipt previous = journal.findOrphan(receipt.leaf().sequence() - 1);
+        return previous != null
+                && Tags.findKind(previous.leaf()) == Tags.Kind.KEY
+                && previous.leaf().ordinal() < receipt.leaf().ordinal();
     }
 
     private Digest computeTagDigest(Tags.Kind kind, Request request) {

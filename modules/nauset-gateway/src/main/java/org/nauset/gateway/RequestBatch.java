@@ -18,7 +18,6 @@ import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.OutcomeRow;
 import org.nauset.gateway.internal.journal.PendingRow;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The requests of one transaction, in the order of their arrival. */
@@ -70,9 +69,10 @@ final class RequestBatch {
                 DurableSubmission submission = applyToKnownKey(request);
                 replies.add(() -> request.reply().complete(submission));
             } catch (ClientException | KeyConflictException | AmbiguousKeyException refusal) {
-                replies.add(refusal instanceof ClientException error && error.getCode() == ErrorCode.MALFORMED
-                ? () -> refuseAfterConfirmation(context, request)
-                : () -> request.reply().completeExceptionally(refusal));
+                replies.add(
+                        refusal instanceof ClientException error && error.getCode() == ErrorCode.MALFORMED
+                                ? () -> refuseAfterConfirmation(context, request)
+                                : () -> request.reply().completeExceptionally(refusal));
             }
         }
         reserveSequences();

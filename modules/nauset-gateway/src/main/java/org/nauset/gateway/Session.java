@@ -71,7 +71,7 @@ final class Session implements AutoCloseable {
                 .forEach(row ->
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
-        unattributedEntries = new UnattributedEntries(context, journal);
+        unattributedEntries = new UnattributedEntries(context, counters);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
         changedKeys.addAll(table.listKeys());
         markDisplacedKeys();
@@ -233,7 +233,7 @@ final class Session implements AutoCloseable {
         }
         checkedCommittee = committee;
         for (PendingKey pending : table.listKeys()) {
-if (context.describeLimitViolation(pending.payload.getLength(), pending.binding.deadline()) != null
+            if (context.describeLimitViolation(pending.payload.getLength(), pending.binding.deadline()) != null
                     && pending.requestCancellation()) {
                 LOGGER.warn("Cancelling idempotency_key={}, which exceeds the cluster's limits", pending.binding.key());
                 changedKeys.add(pending);
@@ -366,7 +366,7 @@ if (context.describeLimitViolation(pending.payload.getLength(), pending.binding.
         journal.updatePendingRows(taggedRows);
         journal.removePendingRows(removedSequences);
         journal.addOutcomes(outcomes);
-        journal.addOrphans(orphans);
+        Orphans.storeReceipts(journal, context.credentials().getClientId(), orphans);
         // The earlier of two clocks, so that one wrong clock cannot shorten the retention.
         long nowMillis = Math.min(
                 System.currentTimeMillis(),
@@ -376,20 +376,20 @@ if (context.describeLimitViolation(pending.payload.getLength(), pending.binding.
     }
 
     /** Returns whether the entry is foreign. An active instance stops at one; its next start finds it again. */
-    private boolean checkEntry(Receipt receipt, GatewayStart history) throws SQLException {
+    private boolean checkEntry(Receipt receipt, GatewayStart history) {
         EntryLeaf leaf = receipt.leaf();
         PendingKey pending = table.findBySequence(leaf.sequence());
         boolean isForeign = pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
-        if (phase != Phase.ACTIVE) {
-            if (Tags.isUntaggedCancellation(leaf)
-                    ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending != null, history)
-                    : isForeign) {
-                unattributedEntries.recordForeignEntry(receipt);
-            }
-            fence.recordEntry(leaf, isForeign, history);
-        } else if (isForeign) {
+        if (phase == Phase.ACTIVE && isForeign) {
             throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()
                     + " is not from this journal; another process has used the gateway key");
+        }
+        boolean mayBeForeign = (phase != Phase.ACTIVE && Tags.isUntaggedCancellation(leaf))
+                ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending != null, history)
+                : isForeign;
+        unattributedEntries.recordReceipt(receipt, mayBeForeign);
+        if (phase != Phase.ACTIVE) {
+            fence.recordEntry(leaf, isForeign, history);
         }
         return isForeign;
     }

@@ -4,8 +4,8 @@ import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.gateway.GatewaySettings;
@@ -64,6 +64,11 @@ record SessionContext(
         return Tags.createTag(kind, credentials.getClientId(), subject);
     }
 
+    /** Shows a later journal that the cancellations above it end no key. */
+    Bytes createFenceStartTag() {
+        return createTag(Tags.Kind.SESSION, "start");
+    }
+
     boolean supportsTags() {
         return committees.getCommittee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION;
     }
@@ -77,7 +82,8 @@ record SessionContext(
         }
         int protocolVersion = committees.getCommittee().protocolVersion();
         return deadline != null && protocolVersion < Committee.EXPIRY_PROTOCOL_VERSION
-                ? "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has " + protocolVersion
+                ? "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has "
+                        + protocolVersion
                 : null;
     }
 

@@ -3,7 +3,6 @@ package org.nauset.gateway;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.EntryLeaf;
-import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
@@ -19,7 +18,7 @@ final class Tags {
         KEY(0),
         /** Names the key that it cancels. */
         CANCELLATION(1),
-        /** Is random, and ends the fence of one session. */
+        /** Starts a fence, or is random and ends the fence of one session. */
         SESSION(2);
 
         private final int code;
@@ -56,13 +55,6 @@ final class Tags {
             }
         }
         return null;
-    }
-
-    /** Whether previous, which has the number before the entry's, names its key. No entry is signed before its tag is final. */
-    static boolean isKeyTag(@Nullable Receipt previous, EntryLeaf entry) {
-        return previous != null
-                && findKind(previous.leaf()) == Kind.KEY
-                && previous.leaf().ordinal() < entry.ordinal();
     }
 
     static boolean isUntaggedCancellation(EntryLeaf leaf) {

@@ -1,17 +1,12 @@
 package org.nauset.gateway;
 
-import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,25 +21,27 @@ final class UnattributedEntries {
     private static final Duration MAX_OUTAGE = Duration.ofDays(7);
 
     private final SessionContext context;
-    private final Journal journal;
     private final JournalCounters counters;
-    /** The numbers after the foreign key tags of this session, until their entries arrive. It saves a query for each. */
-    private final Set<Long> taggedSequences = new HashSet<>();
+    private long firstSessionTagSequence = Long.MAX_VALUE;
 
-    UnattributedEntries(SessionContext context, Journal journal) {
+    UnattributedEntries(SessionContext context, JournalCounters counters) {
         this.context = context;
-        this.journal = journal;
-        counters = journal.getCounters();
+        this.counters = counters;
     }
 
-    /** Gets each entry that is not this journal's, before it is stored as an orphan. */
-    void recordForeignEntry(Receipt receipt) throws SQLException {
+    /** Gets each entry that has a sequence number. No instance adds a key without a tag above a key's tag, whatever the block's version. */
+    void recordReceipt(Receipt receipt, boolean isForeign) {
         EntryLeaf leaf = receipt.leaf();
         BlockHeader header = receipt.checkpoint().header();
-        boolean isTagged = taggedSequences.remove(leaf.sequence());
-        if (Tags.findKind(leaf) == Tags.Kind.KEY) {
-            taggedSequences.add(leaf.sequence() + 1);
-        } else if (!isTagged && mayBeUntaggedOutcome(leaf, header.height())) {
+        if (leaf.sequence() >= counters.firstTagSequence) {
+            return;
+        }
+        Tags.Kind tagKind = Tags.findKind(leaf);
+        if (tagKind == Tags.Kind.KEY) {
+            counters.firstTagSequence = leaf.sequence();
+        } else if (tagKind == Tags.Kind.SESSION) {
+            firstSessionTagSequence = Math.min(firstSessionTagSequence, leaf.sequence());
+        } else if (isForeign && tagKind == null && mayHaveKey(leaf, header.height())) {
             recordEntry(
                     leaf.ordinal(),
                     Math.min(System.currentTimeMillis(), header.timestampMillis() + MAX_OUTAGE.toMillis()));
@@ -77,19 +74,18 @@ final class UnattributedEntries {
                         + " ordinal=" + counters.unattributedOrdinal + ", which may be a lost key's outcome";
     }
 
-    private boolean mayBeUntaggedOutcome(EntryLeaf leaf, long height) throws SQLException {
-        boolean mayFollowFormat1 = counters.ownFenceEndSequence == JournalCounters.FORMAT_1_FENCE_END;
-        boolean precedesTags = context.committees().getProtocolVersion(height) < Committee.TAG_PROTOCOL_VERSION;
-        if (leaf.kind() == EntryKind.CANCELLATION && !leaf.isExpiry()) {
-            // An instance with tags cancels no key without one.
-            return Tags.isUntaggedCancellation(leaf) && (mayFollowFormat1 || precedesTags);
+    private boolean mayHaveKey(EntryLeaf leaf, long height) {
+        if (Tags.isUntaggedCancellation(leaf) && leaf.sequence() > firstSessionTagSequence) {
+            // It is part of that fence, or its instance was lost before it could answer.
+            return false;
         }
-        // An instruction that was signed before the activation can be ordered after it. On a cluster that has always
-        // had tags,
-        // one without a tag is from another program, such as `nauset submit`, and has no key.
-        return (mayFollowFormat1
-                        || !context.committees().hasStartedWithTags()
-                        || (precedesTags && counters.ownFenceEndSequence > 0))
-                && !Tags.isKeyTag(journal.findOrphan(leaf.sequence() - 1), leaf);
+        if (counters.ownFenceEndSequence == JournalCounters.FORMAT_1_FENCE_END
+                || !context.committees().hasStartedWithTags()) {
+            return true;
+        }
+        // The entry is from another program, such as `nauset submit`, unless an instance gave up waiting for the
+        // activation.
+        return context.committees().getProtocolVersion(height) < Committee.TAG_PROTOCOL_VERSION
+                && (Tags.isUntaggedCancellation(leaf) || counters.ownFenceEndSequence > 0);
     }
 }

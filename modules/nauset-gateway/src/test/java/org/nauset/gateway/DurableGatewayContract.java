@@ -482,20 +482,6 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         }
     }
 
-    /** Leaves count pending rows, of which only the last is in the order. */
-    private void orderLastKeyAfterClose(DurableGateway gateway, int firstIndex, int count) {
-        setBehavior(Behavior.CENSOR);
-        long sequence = submitKeys(gateway, firstIndex, count).get(count - 1).sequence();
-        endCensorship(gateway);
-        int lastIndex = firstIndex + count - 1;
-        Bytes tag =
-                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + lastIndex);
-        Gateway validator = cluster.openGateway(0);
-        FakeCluster.waitForOutcome(validator.cancel(sequence - 1, tag));
-        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(lastIndex)));
-        validator.close();
-    }
-
     private int countEnvelopes() {
         return cluster.getValidators().stream()
                 .mapToInt(FakeValidator::getEnvelopeCount)

@@ -16,10 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientException;
-import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 class SqliteGatewayTest extends DurableGatewayContract {

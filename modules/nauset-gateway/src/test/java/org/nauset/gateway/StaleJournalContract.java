@@ -220,6 +220,43 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     @Test
+    void lostCancellationThatWasInFlightDuringTheActivationRefusesUnknownKeys() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        executeBackup("a", "backup");
+        committees.lastUntaggedHeight = getHeight(first, "k0");
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(first, 1, 1).get(0).sequence();
+        endCensorship(first);
+        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(sequence));
+
+        assertAmbiguous(openActiveGateway("backup"), 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyJournalOnAnUpgradedClusterAcceptsNewKeysOnlyAfterAnInstanceWithTags(boolean hasTags) throws Exception {
+        committees.lastUntaggedHeight = FakeCluster.waitForOutcome(
+                        cluster.openGateway(1).cancel(0))
+                .receipt()
+                .checkpoint()
+                .header()
+                .height();
+        if (hasTags) {
+            DurableGateway first = openActiveGateway("a");
+            payKeys(first, 0, 1);
+            first.close();
+            payKeys(openActiveGateway("empty"), 0, 2);
+            assertOrderedOnce(2);
+        } else {
+            FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(0));
+            assertAmbiguous(openActiveGateway("empty"), 0);
+        }
+    }
+
+    @Test
     void gatewayKeyThatAnotherProgramHasUsedAcceptsNewKeysOnANewCluster() throws Exception {
         FakeCluster.waitForOutcome(cluster.openGateway(0).submit(0, createPayload(0)));
 
@@ -509,6 +546,23 @@ abstract class StaleJournalContract extends GatewayFixture {
         }
     }
 
+    @Test
+    void keyGetsItsReceiptIfAValidatorServesItAfterAPrunedRevocation() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        orderLastKeyAfterClose(first, 0, 1);
+        revokeKey(cluster.getGatewayCredentials(0));
+        pruneHistory();
+        DurableGateway second = openActiveGateway("a");
+        assertRefused(second.find("k0"), ErrorCode.PRUNED);
+        second.close();
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(0));
+
+        DurableGateway third = openActiveGateway("a");
+        assertThat(waitForOutcome(third.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(waitForOutcome(third.submit("k1", createPayload(1))).status())
+                .isEqualTo(Outcome.Status.REVOKED);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"cancellation", "cancellation of a saved row", "expiry"})
     void lostUntaggedOutcomeRefusesUnknownKeysForTheRetention(String lostOutcome) throws Exception {
@@ -596,6 +650,20 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     /** Copies a journal that is open and idle. */
     abstract void executeBackup(String sourceName, String targetName) throws Exception;
+
+    /** Leaves count pending rows, of which only the last is in the order. */
+    void orderLastKeyAfterClose(DurableGateway gateway, int firstIndex, int count) {
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(gateway, firstIndex, count).get(count - 1).sequence();
+        endCensorship(gateway);
+        int lastIndex = firstIndex + count - 1;
+        Bytes tag =
+                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + lastIndex);
+        Gateway validator = cluster.openGateway(0);
+        FakeCluster.waitForOutcome(validator.cancel(sequence - 1, tag));
+        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(lastIndex)));
+        validator.close();
+    }
 
     void pruneHistory() {
         int endPosition = cluster.getLedger().getEntries().size();

@@ -148,6 +148,14 @@ public final class Journal {
                 keys);
     }
 
+    /** Returns those of sequences whose outcome has no receipt. */
+    public List<KeyBinding> findPrunedBindings(List<Long> sequences) throws SQLException {
+        return statements.queryRowsIn(
+                "SELECT " + BINDING_COLUMNS + " FROM nauset_outcomes WHERE length(receipt) = 0 AND sequence",
+                Journal::readBinding,
+                sequences);
+    }
+
     /** Returns those of payloadDigests that an orphan has. */
     public Set<Digest> findOrphanDigests(List<Digest> payloadDigests) throws SQLException {
         return Set.copyOf(statements.queryRowsIn(
@@ -242,11 +250,14 @@ public final class Journal {
 
     /** Removes the oldest outcomes that were decided before endMillis, at most maxCount. */
     public void removeOutcomes(long endMillis, int maxCount) throws SQLException {
-        List<Long> sequences = statements.queryRows(
+        removeOutcomeRows(statements.queryRows(
                 "SELECT sequence FROM nauset_outcomes WHERE decided_millis < ? ORDER BY decided_millis LIMIT ?",
                 row -> row.getLong(1),
                 endMillis,
-                maxCount);
+                maxCount));
+    }
+
+    public void removeOutcomeRows(List<Long> sequences) throws SQLException {
         outcomeCount -= sequences.size();
         updateBatch("DELETE FROM nauset_outcomes WHERE sequence = ?", sequences, List::of);
     }
@@ -264,7 +275,8 @@ public final class Journal {
                         "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
                                 + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
                                 + " signable_end_sequence = ?, own_fence_end_sequence = ?, unattributed_millis = ?,"
-                                + " unattributed_ordinal = ?, generation = ?" + condition + " AND "
+                                + " unattributed_ordinal = ?, first_tag_sequence = ?, generation = ?" + condition
+                                + " AND "
                                 + database.getDurabilityCondition()
                                 + " RETURNING " + stateColumns,
                         StatementCache::readNumberPair,
@@ -280,6 +292,7 @@ public final class Journal {
                         counters.ownFenceEndSequence,
                         counters.unattributedMillis,
                         counters.unattributedOrdinal,
+                        counters.firstTagSequence,
                         random.nextLong(),
                         generation,
                         rowVersion)
@@ -330,6 +343,7 @@ public final class Journal {
         counters.ownFenceEndSequence = row.getLong("own_fence_end_sequence");
         counters.unattributedMillis = row.getLong("unattributed_millis");
         counters.unattributedOrdinal = row.getLong("unattributed_ordinal");
+        counters.firstTagSequence = row.getLong("first_tag_sequence");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

@@ -35,6 +35,9 @@ public final class JournalCounters {
     /** That entry's ordinal. */
     public long unattributedOrdinal;
 
+    /** The lowest known sequence number of a key's tag, or Long.MAX_VALUE. */
+    public long firstTagSequence;
+
     /** The receipt of the gateway's revocation. */
     public @Nullable Receipt revocation;
 }

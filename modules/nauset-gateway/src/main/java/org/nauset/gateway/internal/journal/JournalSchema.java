@@ -42,6 +42,7 @@ public final class JournalSchema {
             "ALTER TABLE nauset_gateway ADD own_fence_end_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD unattributed_millis BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD unattributed_ordinal BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD first_tag_sequence BIGINT NOT NULL DEFAULT " + Long.MAX_VALUE,
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_pending ADD has_open_key_tag BOOLEAN NOT NULL DEFAULT FALSE",

@@ -38,6 +38,8 @@ public final class StartReserve {
                 byte[] content = new byte[FILE_BYTES];
                 new Random(0).nextBytes(content);
                 file.write(0, Bytes.wrap(content));
+                file.sync();
+                disk.syncDirectory(Disk.ROOT);
             }
         }
     }

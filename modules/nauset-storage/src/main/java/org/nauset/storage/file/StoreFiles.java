@@ -5,6 +5,7 @@ import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -12,6 +13,7 @@ import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.BadSectorDisk;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.disk.DiskFullException;
 
 /**
  * Opens and creates the files of one log or one set of block files. Each starts with a header that names its format, its
@@ -42,8 +44,16 @@ public final class StoreFiles {
     private final FileKind dataKind;
     private final Parameter parameter;
     private final long firstNestedNumber;
+    private final UnwrittenFiles unwrittenFiles;
 
-    private StoreFiles(Disk disk, Genesis genesis, FileKind dataKind, Parameter parameter, long firstNestedNumber) {
+    private StoreFiles(
+            Disk disk,
+            Genesis genesis,
+            FileKind dataKind,
+            Parameter parameter,
+            long firstNestedNumber,
+            UnwrittenFiles unwrittenFiles) {
+        this.unwrittenFiles = unwrittenFiles;
         this.disk = disk;
         this.genesis = genesis;
         this.clusterId = genesis.computeSigningContext().clusterId();
@@ -58,16 +68,22 @@ public final class StoreFiles {
                 settings.genesis(),
                 FileKind.BLOCKS,
                 new Parameter("fileBlockCount", settings.fileBlockCount()),
-                0);
+                0,
+                new UnwrittenFiles());
     }
 
     static StoreFiles createForLog(Disk disk, Genesis genesis, int validatorIndex, long firstNestedNumber) {
         return new StoreFiles(
-                disk, genesis, FileKind.SEGMENT, new Parameter("validatorIndex", validatorIndex), firstNestedNumber);
+                disk,
+                genesis,
+                FileKind.SEGMENT,
+                new Parameter("validatorIndex", validatorIndex),
+                firstNestedNumber,
+                new UnwrittenFiles());
     }
 
     public StoreFiles withDisk(Disk otherDisk) {
-        return new StoreFiles(otherDisk, genesis, dataKind, parameter, firstNestedNumber);
+        return new StoreFiles(otherDisk, genesis, dataKind, parameter, firstNestedNumber, unwrittenFiles);
     }
 
     /** For a scan, which takes a bad sector for damage. */
@@ -77,12 +93,12 @@ public final class StoreFiles {
 
     /** For a disk whose root is itself one subdirectory of block files. */
     public StoreFiles withoutSubdirectories() {
-        return new StoreFiles(disk, genesis, dataKind, parameter, Long.MAX_VALUE);
+        return new StoreFiles(disk, genesis, dataKind, parameter, Long.MAX_VALUE, unwrittenFiles);
     }
 
     /** For a log whose segment with this number has been found in a subdirectory. */
     StoreFiles withNestedNumber(long number) {
-        return new StoreFiles(disk, genesis, dataKind, parameter, Math.min(firstNestedNumber, number));
+        return new StoreFiles(disk, genesis, dataKind, parameter, Math.min(firstNestedNumber, number), unwrittenFiles);
     }
 
     public Disk getDisk() {
@@ -124,7 +140,9 @@ public final class StoreFiles {
     public RecordFile openFile(FileKind kind, long number) throws IOException {
         RecordFile file;
         try {
-            file = new RecordFile(disk.openForReading(formatPath(kind, number)), kind, number);
+            String path = formatPath(kind, number);
+            DiskFile unwrittenFile = unwrittenFiles.findFile(path);
+            file = new RecordFile(unwrittenFile != null ? unwrittenFile : disk.openForReading(path), kind, number);
         } catch (NoSuchFileException exception) {
             throw new DamageException(kind, number, "the file is missing");
         }
@@ -177,9 +195,32 @@ public final class StoreFiles {
             file.truncate(0);
             file.write(0, builder.getContent());
             file.sync();
+        } catch (DiskFullException exception) {
+            // A partial file would keep the space that retention needs for its state record.
+            disk.deleteFile(temporaryName);
+            throw exception;
         }
         commitTemporaryFile(temporaryName, builder.getKind(), builder.getNumber());
         return builder.getContent().getLength();
+    }
+
+    /**
+     * Like {@link #publishFile}, but a segment's index that would take over half of the free space stays in memory, so that reads,
+     * retention and starts continue on a full disk. A later process rebuilds it.
+     */
+    public long publishIndex(FileBuilder builder) throws IOException {
+        Bytes content = builder.getContent();
+        String path = formatPath(builder.getKind(), builder.getNumber());
+        if (dataKind == FileKind.SEGMENT
+                && disk.getFreeBytes() < 2L * content.getLength()
+                && unwrittenFiles.tryAddFile(path, content)) {
+            disk.deleteFile(path);
+            syncDirectoryOf(builder.getKind(), builder.getNumber());
+        } else {
+            publishFile(builder);
+            unwrittenFiles.removeFile(path);
+        }
+        return content.getLength();
     }
 
     /** Temporary files lie in the root, where a start finds them without listing the subdirectories. */
@@ -198,10 +239,12 @@ public final class StoreFiles {
     }
 
     public void deleteFile(FileKind kind, long number) throws IOException {
+        unwrittenFiles.removeFile(formatPath(kind, number));
         disk.deleteFile(formatPath(kind, number));
     }
 
     public void deleteFileDurably(FileKind kind, long number) throws IOException {
+        unwrittenFiles.removeFile(formatPath(kind, number));
         if (hasFile(kind, number)) {
             deleteFile(kind, number);
             syncDirectoryOf(kind, number);

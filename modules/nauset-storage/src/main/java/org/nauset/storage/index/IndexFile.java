@@ -52,7 +52,7 @@ final class IndexFile implements Closeable {
                     builder.addRecord(RecordType.POSTINGS, writer -> writer.writeFixedBytes(chunk.getPostings()))));
         }
         addDirectory(builder, ranges, builder.addRecord(RecordType.TABLE, table::write));
-        return files.publishFile(builder);
+        return files.publishIndex(builder);
     }
 
     static void writeSummary(StoreFiles files, long number, Coverage coverage, Collection<ClientRange> ranges)

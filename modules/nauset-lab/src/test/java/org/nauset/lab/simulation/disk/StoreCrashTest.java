@@ -197,6 +197,29 @@ class StoreCrashTest {
     }
 
     @Test
+    void startsRepeatedlyOnADiskWithoutSpaceForAnIndex() {
+        StoreSettings settings = SETTINGS.withSegmentBytes(8 << 20);
+        long lastHeight = 1000;
+        try (TestStore fixture = new TestStore(disk, settings)) {
+            fixture.runRounds(1, lastHeight);
+        }
+        disk.setCapacityBytes(disk.getUsedBytes() + 30_000);
+
+        for (int startIndex = 0; startIndex < 3; startIndex++) {
+            try (TestStore fixture = new TestStore(disk, settings)) {
+                fixture.advanceTime(1000);
+                fixture.assertStored(1, lastHeight);
+                assertThat(disk.listAllFiles()).noneMatch(name -> name.endsWith(".tmp"));
+            }
+        }
+
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        try (TestStore fixture = new TestStore(disk, settings)) {
+            fixture.assertStored(1, lastHeight);
+        }
+    }
+
+    @Test
     void acknowledgesNothingUnsavedOnAFullDisk() {
         disk.setCapacityBytes(100_000);
         TestStore fixture = new TestStore(disk, SETTINGS.withMinFreeDiskBytes(30_000));

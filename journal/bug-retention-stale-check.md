@@ -13,7 +13,7 @@ the deletion, a few seconds, remains possible for any design.
 
 **Test:** `ArchiveTest.checksACopyAgainIfRetentionHasPausedSinceItsCheck`, which failed without the fix. The reproduction passes.
 `ArchiveCheckRateTest.spreadsChecksOverTicks` relied on reading ahead with 1 MiB of excess; it now has a segment of 62 MiB to
-check, and the same limits. A reviewing tester (a model) then noted that a hung read renewed the result, and that a forged
+check, and the same limits, which `keepsTheRateAcrossASegmentBoundary` applies to two segments of 32 MiB. A reviewing tester (a model) then noted that a hung read renewed the result, and that a forged
 signature passed. The check now starts over after such a read, and compares each checkpoint with the original;
 `repeatsACheckThatAHungReadHasInterrupted` and `removesNoBlockWhoseCopyHasAnotherCheckpoint` failed before that.
 

@@ -24,6 +24,17 @@ class ArchiveCheckRateTest extends StoreTestBase {
     }
 
     @Test
+    void keepsTheRateAcrossASegmentBoundary() {
+        openStoreAboveLimit(40 * MIB, 32 * MIB);
+
+        LongSummaryStatistics tickBytes = measureReadBytesPerTick(20);
+
+        assertThat(tickBytes.getMax()).isLessThan(8 * MIB);
+        assertThat(tickBytes.getSum()).isBetween(60 * MIB, 70 * MIB);
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(1);
+    }
+
+    @Test
     void raisesTheRateWithTheExcessOverRetentionBytes() {
         openStoreAboveLimit(120 * MIB, 32 * MIB);
 

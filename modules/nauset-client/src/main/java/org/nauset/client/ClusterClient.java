@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.nauset.client.internal.query.HedgedCaller;
+import org.nauset.client.internal.query.HistoryCaller;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
@@ -35,17 +36,17 @@ import org.nauset.protocol.unit.ForkProof;
 public final class ClusterClient implements AutoCloseable {
     /** Covers a TLS handshake between continents in a JVM that has just started. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-    /** Enough to ask each of 150 validators. */
-    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientContext context;
     private final Credentials credentials;
     private final HedgedCaller caller;
+    private final HistoryCaller history;
 
     public ClusterClient(ClientContext context, Credentials credentials) {
         this.context = context;
         this.credentials = credentials;
         caller = new HedgedCaller(context, credentials);
+        history = new HistoryCaller(context, credentials);
     }
 
     /** The validator's own, unverified account. */
@@ -75,7 +76,8 @@ public final class ClusterClient implements AutoCloseable {
      * For a gateway: the verified receipt of its sequence number. Empty means that there was none when the call began,
      * not that there never will be one.
      *
-     * @throws ClientException PRUNED if the number is final, but retention has deleted its receipt
+     * @throws ClientException PRUNED if the number is final, but retention has deleted its receipt; UNAVAILABLE if no
+     *     validator has the receipt and ordering is paused, because only a new block proves an absence
      */
     public Optional<Receipt> findReceipt(long sequence) {
         credentials.checkRole(CallerRole.GATEWAY);
@@ -130,6 +132,7 @@ public final class ClusterClient implements AutoCloseable {
     @Override
     public void close() {
         caller.close();
+        history.close();
     }
 
     private static ClientIdentity decodeIdentity(int validatorIndex, GatewayRegistration reply, Digest clientId) {
@@ -145,9 +148,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     private <T> Optional<T> findValue(Function<ValidatorConnection, CompletableFuture<T>> query) {
-        CallbackGuard.checkMayBlock("A ClusterClient query");
         try {
-            return Optional.of(caller.callAnyValidator(query, QUERY_TIMEOUT, "no validator answered the query"));
+            return Optional.of(history.findValue(query));
         } catch (ClientException error) {
             if (error.getCode() == ErrorCode.NOT_FOUND) {
                 return Optional.empty();

@@ -129,8 +129,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
         streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + countEnrolments();
         router = new Router(ports, settings.isOrdered(), streamOrdinal, this);
-        // Each receipt clears the tally, so an open stream has delivered nothing since the errors in it.
-        errors = new ErrorTally(ports::getCommittee, ports::getMillis, router::findStreamAgeMillis);
+        errors = new ErrorTally(ports::getCommittee, ports::getMillis);
         routerStatistics = router.createStatistics();
     }
 
@@ -194,14 +193,12 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
         errors.recordAuthentication(validatorIndex);
-        errors.recordMissingData(validatorIndex, status == null || status.getNextOrdinal() <= router.getNextOrdinal());
         boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
                 Math.max(Math.max(0, hintedOpenSequence), status == null ? 0 : status.getLowestOpenSequence());
         if (isFirstStatus && !deferredRequests.isEmpty()) {
             reviewDeferredRequests();
         }
-        checkErrors();
     }
 
     @Override
@@ -229,24 +226,25 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     @Override
     public void handleLinkFailure(int validatorIndex, ClientException error) {
-        // Once the genesis file and the key have worked, the cause is on the network path and may pass.
-        boolean isTransient = error.getCode() == ErrorCode.BAD_SIGNATURE && hintedOpenSequence >= 0;
+        // Once the genesis file and the key have worked, the cause is on the network path and may pass. The router
+        // decides PRUNED.
+        boolean isTransient = error.getCode() == ErrorCode.PRUNED
+                || (error.getCode() == ErrorCode.BAD_SIGNATURE && hintedOpenSequence >= 0);
         errors.addError(
                 validatorIndex, isTransient ? new ClientException(ErrorCode.UNAVAILABLE, error.toString()) : error);
-        checkErrors();
+        ClientException conclusive = errors.findConclusiveError();
+        if (conclusive != null) {
+            close(conclusive);
+        }
     }
 
-    private void checkErrors() {
-        ClientException conclusive = errors.findConclusiveError();
-        if (conclusive == null) {
-            return;
-        }
-        if (conclusive.getCode() == ErrorCode.PRUNED && router.getNextOrdinal() < countEnrolments()) {
+    @Override
+    public void handlePrunedOrdinal(ClientException error) {
+        if (router.getNextOrdinal() < countEnrolments()) {
             // The first receipt is the enrolment's, on which no outcome depends.
             router.skipOrdinal();
-            errors.clear();
         } else {
-            close(conclusive);
+            close(error);
         }
     }
 

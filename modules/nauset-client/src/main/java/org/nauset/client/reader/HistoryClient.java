@@ -4,19 +4,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.query.EndPositionQuery;
-import org.nauset.client.internal.query.HedgedCaller;
-import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.internal.query.HistoryCaller;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.client.reader.internal.BlockTimes;
 import org.nauset.client.receipt.ReceiptVerifier;
@@ -32,7 +27,6 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ClientList;
 import org.nauset.protocol.grpc.ClientSummary;
-import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FindTimeRequest;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -43,26 +37,15 @@ import org.nauset.protocol.grpc.TimeBoundary;
 /** Blocking lookups with a reader's or a member's key. Thread-safe. Failures are ClientExceptions. */
 public final class HistoryClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
-
-    /** Each has a connection of its own, and a validator accepts 32 per key, closing ones included. */
-    private static final int MAX_CONCURRENT_QUERY_COUNT = 8;
 
     private final ClientContext context;
     private final Credentials credentials;
-    private final HedgedCaller caller;
-    private final Semaphore querySlots = new Semaphore(MAX_CONCURRENT_QUERY_COUNT, true);
-
-    /** Guards lastEnd, and the writes of endQueryCount. */
-    private final Object endQueryLock = new Object();
-
-    private volatile long endQueryCount;
-    private @Nullable CompletableFuture<EndPositionQuery.OrderEnd> lastEnd;
+    private final HistoryCaller caller;
 
     public HistoryClient(ClientContext context, Credentials credentials) {
         this.context = context;
         this.credentials = credentials;
-        caller = new HedgedCaller(context, credentials);
+        caller = new HistoryCaller(context, credentials);
     }
 
     /**
@@ -71,7 +54,7 @@ public final class HistoryClient implements AutoCloseable {
      * @throws ClientException UNAVAILABLE if the cluster certifies no further block, which is the proof
      */
     public long findEndPosition() {
-        return findEnd().position();
+        return caller.findEnd().position();
     }
 
     /**
@@ -83,7 +66,7 @@ public final class HistoryClient implements AutoCloseable {
         long timestampMillis = BlockTimes.roundUpToMillis(time);
         FindTimeRequest request =
                 FindTimeRequest.newBuilder().setTimestampMillis(timestampMillis).build();
-        return findValue(connection -> checkReply(
+        return caller.findValue(connection -> checkReply(
                 connection,
                 connection.callUnary(NausetHistoryGrpc.getFindTimeMethod(), request, CALL_TIMEOUT),
                 boundary -> verifyBoundary(context.getVerifier(), boundary, timestampMillis)));
@@ -113,7 +96,7 @@ public final class HistoryClient implements AutoCloseable {
 
     /** The gateways and readers of the key's member. This is the unverified account of one validator that is up to date, normally the member's own. */
     public List<RegisteredClient> listClients() {
-        return callCurrentValidator(connection -> requestPages(connection, new ArrayList<>()));
+        return caller.callCurrentValidator(connection -> requestPages(connection, new ArrayList<>()));
     }
 
     /** Ends the calls in progress. */
@@ -139,7 +122,7 @@ public final class HistoryClient implements AutoCloseable {
     }
 
     private Receipt requestReceipt(FindReceiptRequest request, Predicate<EntryLeaf> isExpected) {
-        return findValue(connection -> connection
+        return caller.findValue(connection -> connection
                 .callUnary(NausetHistoryGrpc.getFindReceiptMethod(), request, CALL_TIMEOUT)
                 .thenCompose(batch -> connection.verifyReceipt(context, batch, isExpected)));
     }
@@ -199,49 +182,5 @@ public final class HistoryClient implements AutoCloseable {
                 .mapToInt(limit)
                 .max()
                 .orElseThrow();
-    }
-
-    private EndPositionQuery.OrderEnd findEnd() {
-        CallbackGuard.checkMayBlock("A HistoryClient query");
-        long callIndex = endQueryCount;
-        synchronized (endQueryLock) {
-            // A query that has started since this call answers it too, so concurrent threads share the connections.
-            if (endQueryCount == callIndex) {
-                endQueryCount = callIndex + 1;
-                try {
-                    lastEnd = CompletableFuture.completedFuture(
-                            EndPositionQuery.findEnd(context, credentials, QUERY_TIMEOUT));
-                } catch (RuntimeException error) {
-                    lastEnd = CompletableFuture.failedFuture(error);
-                }
-            }
-            return ClientException.joinCall(Objects.requireNonNull(lastEnd));
-        }
-    }
-
-    /** Any validator can prove a value, but only those that are up to date show its absence. */
-    private <T> T findValue(Function<ValidatorConnection, CompletableFuture<T>> query) {
-        try {
-            return callAnyValidator(query);
-        } catch (ClientException error) {
-            if (error.getCode() != ErrorCode.NOT_FOUND) {
-                throw error;
-            }
-            return callCurrentValidator(query);
-        }
-    }
-
-    private <T> T callCurrentValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {
-        return callAnyValidator(EndPositionQuery.delayQuery(context, findEnd(), query));
-    }
-
-    private <T> T callAnyValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {
-        CallbackGuard.checkMayBlock("A HistoryClient query");
-        querySlots.acquireUninterruptibly();
-        try {
-            return caller.callAnyValidator(query, QUERY_TIMEOUT, "no validator answered the query");
-        } finally {
-            querySlots.release();
-        }
     }
 }

@@ -122,6 +122,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** Sent after each Submit request. */
     public volatile List<SubmitResponse> extraResponses = List.of();
 
+    /** If true, GetReceipt and GetGateway know only the blocks up to the height of the last status. */
+    public volatile boolean isAtReportedHeight;
+
+    /** Whether each ReadEntries call gets one more byte of the first block per second. */
+    public volatile boolean sendsEntriesByteByByte;
+
+    /** How many of the next GetStatus calls fail. */
+    public final AtomicInteger failingStatusCount = new AtomicInteger();
+
     private int queuedCount;
     private long reportedHeight;
     private int cutOffBlockCount;
@@ -297,6 +306,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     .build()));
             return;
         }
+        if (sendsEntriesByteByByte) {
+            sendEntriesByteByByte(responses);
+            return;
+        }
         AtomicInteger blockIndex = new AtomicInteger(behavior == Behavior.SKIP_FIRST ? 1 : 0);
         addStream(responses, () -> {
             while (blockIndex.get() < ledger.getBlocks().size()) {
@@ -322,6 +335,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 responses,
                 () -> findCaller().receipts.stream()
                         .filter(receipt -> behavior != Behavior.LOW_HINT
+                                && hasBlock(receipt)
                                 && !receipt.leaf().kind().isRegistration()
                                 && receipt.leaf().sequence() == request.getSequence())
                         .findFirst()
@@ -376,26 +390,32 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         Digest clientId = Digest.decode(ApiMessages.toBytes(request.getClientId()));
         replyOnce(
                 responses,
-                () -> Optional.ofNullable(ledger.findClient(clientId)).map(client -> {
-                    GatewayRegistration.Builder reply = GatewayRegistration.newBuilder()
-                            .setIdentity(ApiMessages.toByteString(client.identity.encode()))
-                            .setIsRevoked(client.isRevoked);
-                    for (Receipt receipt : client.receipts) {
-                        if (receipt.leaf().position() < firstRetainedPosition) {
-                            continue;
-                        }
-                        if (receipt.leaf().kind() == EntryKind.ENROLMENT) {
-                            reply.setEnrolment(ApiMessages.encodeReceipts(List.of(alterReceipt(receipt))));
-                        } else if (receipt.leaf().kind() == EntryKind.REVOCATION) {
-                            reply.setRevocation(ApiMessages.encodeReceipts(List.of(alterReceipt(receipt))));
-                        }
-                    }
-                    return registrationFilter.apply(reply).build();
-                }));
+                () -> Optional.ofNullable(ledger.findClient(clientId))
+                        .filter(client -> client.receipts.stream().limit(1).allMatch(this::hasBlock))
+                        .map(client -> {
+                            GatewayRegistration.Builder reply = GatewayRegistration.newBuilder()
+                                    .setIdentity(ApiMessages.toByteString(client.identity.encode()))
+                                    .setIsRevoked(client.isRevoked);
+                            for (Receipt receipt : client.receipts) {
+                                if (receipt.leaf().position() < firstRetainedPosition) {
+                                    continue;
+                                }
+                                if (receipt.leaf().kind() == EntryKind.ENROLMENT) {
+                                    reply.setEnrolment(ApiMessages.encodeReceipts(List.of(alterReceipt(receipt))));
+                                } else if (receipt.leaf().kind() == EntryKind.REVOCATION) {
+                                    reply.setRevocation(ApiMessages.encodeReceipts(List.of(alterReceipt(receipt))));
+                                }
+                            }
+                            return registrationFilter.apply(reply).build();
+                        }));
     }
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ValidatorStatus> responses) {
+        if (failingStatusCount.getAndDecrement() > 0) {
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.OVERLOADED, "test")));
+            return;
+        }
         replyOnce(responses, () -> {
             boolean isCutOff = behavior == Behavior.CUT_OFF;
             List<CertifiedBlock> blocks =
@@ -480,6 +500,30 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 .filter(sequence -> sequence > gateway.lowestOpenSequence)
                 .forEach(sequence -> offsets.set((int) (sequence - gateway.lowestOpenSequence)));
         return ByteString.copyFrom(offsets.toByteArray());
+    }
+
+    private boolean hasBlock(Receipt receipt) {
+        return !isAtReportedHeight || receipt.checkpoint().header().height() <= reportedHeight;
+    }
+
+    private void sendEntriesByteByByte(StreamObserver<EntryChunk> responses) {
+        EntryChunk chunk = ApiMessages.encodeChunk(
+                ledger.getBlocks().stream()
+                        .filter(block -> !block.entries().isEmpty())
+                        .findFirst()
+                        .orElseThrow(),
+                0,
+                1);
+        AtomicInteger callCount = new AtomicInteger();
+        addStream(responses, () -> {
+            int callIndex = callCount.getAndIncrement();
+            if (callIndex % (1000 / FakeCluster.BLOCK_INTERVAL_MILLIS) == 0) {
+                responses.onNext(EntryChunk.newBuilder()
+                        .setCheckpoint(callIndex == 0 ? chunk.getCheckpoint() : ByteString.EMPTY)
+                        .setEntries(chunk.getEntries().substring(0, 1))
+                        .build());
+            }
+        });
     }
 
     private FakeLedger.ClientState findCaller() {

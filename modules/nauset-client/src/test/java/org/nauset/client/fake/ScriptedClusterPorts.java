@@ -35,6 +35,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         EXAGGERATING,
         /** Has none of the entries. */
         LAGGING,
+        /** Reports its entries, and streams none. */
+        WITHHOLDING,
         PRUNED
     }
 
@@ -198,7 +200,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
             scheduleReply(
                     STREAM_DELAY_MILLIS,
                     () -> {
-                        if (streamNumber != streamCount) {
+                        if (streamNumber != streamCount || getFault() == Fault.WITHHOLDING) {
                             return;
                         }
                         if (getFault() == Fault.PRUNED && fromOrdinal == 0) {

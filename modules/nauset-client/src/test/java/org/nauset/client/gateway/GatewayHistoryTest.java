@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Outcome.Status;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -220,6 +221,53 @@ class GatewayHistoryTest {
 
         assertThat(gateway.waitForTermination())
                 .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DOWN", "FROZEN", "LAGGING", "WITHHOLDING"})
+    void reportsAPrunedStartWithFFaultyValidators(Fault fault) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(fault, 1, 6);
+        Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
+
+        ports.runUntil(60_000);
+
+        assertThat(gateway.waitForTermination())
+                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+        assertThat(ports.getConnectionCount()).isZero();
+    }
+
+    @Test
+    void streamsItsStartFromTheOnlyArchiveBesideValidatorsThatWithholdIt() {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 15);
+        ports.setFault(Fault.WITHHOLDING, 1, 6);
+        List<Receipt> receipts = new ArrayList<>();
+        Gateway gateway = Gateway.open(
+                ports, GatewaySettings.DEFAULTS, new GatewayStart(0, 1, Map.of(), Set.of()), receipts::add);
+
+        ports.runUntil(20_000);
+        assertThat(receipts).hasSize(1);
+        ports.runUntil(200_000);
+
+        assertThat(gateway.waitForTermination()).isNotDone();
+        assertThat(ports.getConnectionCount()).isEqualTo(7);
+    }
+
+    @Test
+    void backsOffAfterAFalsePruned() {
+        ports.setFault(Fault.PRUNED, 0, 1);
+        Gateway gateway = openGateway(GatewayStart.FIRST_USE);
+        ports.runUntil(1_200_000);
+        int earlierCount = ports.listDialedValidators().size();
+
+        ports.runUntil(1_800_000);
+
+        assertThat(gateway.waitForTermination()).isNotDone();
+        assertThat(ports.listDialedValidators().stream().skip(earlierCount))
+                .filteredOn(index -> index != 0)
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -9,7 +9,11 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
+import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.member.MemberClient;
@@ -83,6 +87,47 @@ class CurrentAnswerTest {
         reportFirstBlockAtFirst(status -> status);
         assertThat(history.fetchReceipt(1).leaf().position()).isOne();
         assertThatThrownBy(() -> history.fetchReceipt(2)).hasMessageStartingWith("NOT_FOUND");
+    }
+
+    /** A quorum without the block can consist of f liars, a restarted signer of its checkpoint, and f validators that lag. */
+    @Test
+    void findsAReceiptThatAQuorumLacksAtFirst() {
+        reportFirstBlockAtFirst(status -> status);
+        cluster.getValidators().forEach(validator -> validator.isAtReportedHeight = true);
+        cluster.getValidator(0).setBehavior(Behavior.LOW_HINT);
+
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getGatewayCredentials(0))) {
+            assertThat(client.findReceipt(1)).isPresent();
+            assertThat(client.findReceipt(2)).isEmpty();
+        }
+    }
+
+    @Test
+    void findsAClientThatAQuorumLacksAtFirst() {
+        ClientIdentity identity = Credentials.create(CallerRole.GATEWAY, 1, new byte[32])
+                .getCaller()
+                .toIdentity();
+        new MemberClient(cluster.getContext(), cluster.getMemberCredentials(1))
+                .enrolClient(identity, FakeCluster.TIMEOUT);
+        reportFirstBlockAtFirst(status -> status);
+
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getReaderCredentials())) {
+            for (int index = 0; index < 4; index++) {
+                assertThat(client.getStatus(index).getCertifiedHeight()).isOne();
+                cluster.getValidator(index).isAtReportedHeight = true;
+            }
+
+            assertThat(client.findClient(identity.computeId())).contains(identity);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENT", "FALSE_NOT_ENROLLED"})
+    void asksAValidatorAgainThatHasFailedOnce(Behavior liarBehavior) {
+        cluster.getValidator(0).setBehavior(liarBehavior);
+        cluster.getValidator(1).failingStatusCount.set(1);
+
+        assertThat(history.findEndPosition()).isEqualTo(2);
     }
 
     @Test

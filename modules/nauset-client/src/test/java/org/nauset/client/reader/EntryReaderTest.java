@@ -166,6 +166,30 @@ class EntryReaderTest {
     }
 
     @Test
+    void reportsAPrunedPositionAlthoughOneValidatorSendsItByteByByte() {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        cluster.getValidators().subList(1, 4).forEach(validator -> validator.setFirstRetainedPosition(10));
+        cluster.getValidator(0).sendsEntriesByteByByte = true;
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+        }
+    }
+
+    @Test
+    void reportsAPrunedPositionAlthoughTwoValidatorsWithholdTheirAnswers() throws IOException {
+        try (FakeCluster largeCluster = new FakeCluster(7, 1)) {
+            FakeCluster.assertAllFinal(FakeCluster.submitPayloads(largeCluster.openGateway(0), 0, 1));
+            largeCluster.getValidators().subList(0, 2).forEach(validator -> validator.setBehavior(Behavior.WITHHOLD));
+            largeCluster.getValidators().subList(2, 7).forEach(validator -> validator.setFirstRetainedPosition(1));
+
+            try (EntryReader reader =
+                    EntryReader.open(largeCluster.getContext(), largeCluster.getReaderCredentials(), 0)) {
+                assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+            }
+        }
+    }
+
+    @Test
     void reportsAPrunedPositionAlthoughTwoValidatorsLag() throws IOException {
         try (FakeCluster largeCluster = new FakeCluster(7, 1)) {
             largeCluster.getValidators().subList(5, 7).forEach(validator -> validator.setBehavior(Behavior.CUT_OFF));

@@ -1,11 +1,11 @@
 package org.nauset.client.internal.query;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +16,7 @@ import java.util.function.Function;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.routing.Backoff;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiErrors;
@@ -44,6 +45,12 @@ public final class EndPositionQuery {
     /** How long a validator may take to certify a block that f + 1 others have. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A validator that has failed this often in a row, over about a second, no longer counts towards a possible quorum. */
+    private static final int MAX_FAILURE_COUNT = 4;
+
+    private static final long INITIAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+    private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final Set<ValidatorStatus.Role> SIGNING_ROLES = Set.of(
             ValidatorStatus.Role.VOTING,
             ValidatorStatus.Role.LEAVING,
@@ -53,6 +60,7 @@ public final class EndPositionQuery {
     private record Reply(ValidatorConnection connection, CompletableFuture<ValidatorStatus> status) {}
 
     private final ClientContext context;
+    private final Credentials credentials;
     private final Committee committee;
     private final long deadlineNanos;
     private final ErrorTally errors;
@@ -64,12 +72,17 @@ public final class EndPositionQuery {
     private final Map<Integer, Long> firstSignedRounds = new HashMap<>();
     private final Map<Integer, Long> certifiedHeights = new HashMap<>();
     private final Set<Integer> unansweredValidators = new HashSet<>();
+    private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
+    /** Since the last valid status. */
+    private final Map<Integer, Integer> failureCounts = new HashMap<>();
+    /** When to connect again after a failure. */
+    private final Map<Integer, Long> retryNanos = new HashMap<>();
 
-    private int failedCount;
     private OrderEnd newestEnd = new OrderEnd(0, 0);
 
-    private EndPositionQuery(ClientContext context, Committee committee, long deadlineNanos) {
+    private EndPositionQuery(ClientContext context, Credentials credentials, Committee committee, long deadlineNanos) {
         this.context = context;
+        this.credentials = credentials;
         this.committee = committee;
         this.deadlineNanos = deadlineNanos;
         errors = new ErrorTally(() -> committee);
@@ -91,8 +104,8 @@ public final class EndPositionQuery {
         long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
         return HedgedCaller.repeatInNewEpochs(
                 context,
-                committee -> new EndPositionQuery(context, committee, deadlineNanos)
-                        .askValidators(credentials, sufficientPosition));
+                committee -> new EndPositionQuery(context, credentials, committee, deadlineNanos)
+                        .askValidators(sufficientPosition));
     }
 
     /** Returns a query that runs only once its validator has certified the block at end, so that an absence is current. */
@@ -129,34 +142,55 @@ public final class EndPositionQuery {
                 connection.getValidatorIndex(), ApiErrors.createError(ErrorCode.UNAVAILABLE, message));
     }
 
-    private OrderEnd askValidators(Credentials credentials, long sufficientPosition) {
-        List<ValidatorConnection> connections = new ArrayList<>();
+    private OrderEnd askValidators(long sufficientPosition) {
         try {
-            for (int index : context.listValidators(credentials)) {
-                ValidatorConnection connection = context.openConnection(credentials, index, context.selectEventLoop());
-                connections.add(connection);
-                unansweredValidators.add(index);
-                queueReply(connection, connection.requestStatus(computeRemainingTime()));
-            }
+            unansweredValidators.addAll(context.listValidators(credentials));
+            unansweredValidators.forEach(this::connectValidator);
             // The last reply may be the one that reveals a new epoch, or the cause of the failure.
-            while (!unansweredValidators.isEmpty() || connections.size() - failedCount >= committee.getQuorumSize()) {
-                Reply reply = replies.poll(computeRemainingTime().toNanos(), TimeUnit.NANOSECONDS);
-                if (reply == null || context.getCommittee().epoch() != committee.epoch()) {
+            while (!unansweredValidators.isEmpty() || isQuorumPossible()) {
+                Reply reply = replies.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                if (computeRemainingTime().isNegative()
+                        || context.getCommittee().epoch() != committee.epoch()) {
                     break;
                 }
-                addReply(reply);
-                if (newestEnd.position() >= sufficientPosition || isNewestEndCurrent()) {
-                    return newestEnd;
+                if (reply != null) {
+                    addReply(reply);
+                    if (newestEnd.position() >= sufficientPosition || isNewestEndCurrent()) {
+                        return newestEnd;
+                    }
                 }
+                retryFailedValidators();
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         } finally {
-            connections.forEach(ValidatorConnection::close);
+            connections.values().forEach(ValidatorConnection::close);
         }
         throw errors.createFailure(
                 "the end of the order is unknown, because no block after height=%s is certified: activeCount=%s, quorumSize=%s"
                         .formatted(newestEnd.height(), firstSignedRounds.size(), committee.getQuorumSize()));
+    }
+
+    private void connectValidator(int index) {
+        ValidatorConnection connection = context.openConnection(credentials, index, context.selectEventLoop());
+        connections.put(index, connection);
+        queueReply(connection, connection.requestStatus(computeRemainingTime()));
+    }
+
+    private void retryFailedValidators() {
+        for (int index : List.copyOf(retryNanos.keySet())) {
+            if (System.nanoTime() - Objects.requireNonNull(retryNanos.get(index)) >= 0) {
+                retryNanos.remove(index);
+                connectValidator(index);
+            }
+        }
+    }
+
+    private boolean isQuorumPossible() {
+        long failedCount = failureCounts.values().stream()
+                .filter(failureCount -> failureCount >= MAX_FAILURE_COUNT)
+                .count();
+        return connections.size() - failedCount >= committee.getQuorumSize();
     }
 
     private Duration computeRemainingTime() {
@@ -174,16 +208,25 @@ public final class EndPositionQuery {
         unansweredValidators.remove(index);
         try {
             addStatus(connection, ClientException.joinCall(reply.status()));
+            failureCounts.remove(index);
             queueReply(
                     connection,
                     waitForNextPoll(context).thenCompose(elapsed -> connection.requestStatus(computeRemainingTime())));
         } catch (ClientException error) {
-            failedCount++;
-            errors.addError(index, error);
+            recordFailure(connection, error);
         } catch (MalformedException exception) {
-            failedCount++;
-            errors.addError(index, ClientException.createForInvalidReply(index, exception));
+            recordFailure(connection, ClientException.createForInvalidReply(index, exception));
         }
+    }
+
+    private void recordFailure(ValidatorConnection connection, ClientException error) {
+        int index = connection.getValidatorIndex();
+        connection.close();
+        errors.addError(index, error);
+        int attemptIndex = failureCounts.merge(index, 1, Integer::sum) - 1;
+        retryNanos.put(
+                index,
+                System.nanoTime() + Backoff.computeDelayNanos(INITIAL_RETRY_NANOS, attemptIndex, MAX_RETRY_NANOS));
     }
 
     private void addStatus(ValidatorConnection connection, ValidatorStatus status) {
@@ -202,6 +245,7 @@ public final class EndPositionQuery {
                 && status.getEpoch() == committee.epoch()) {
             firstSignedRounds.putIfAbsent(index, Math.max(status.getLastSignedRound(), status.getQuorumRound()));
             certifiedHeights.put(index, status.getCertifiedHeight());
+            errors.removeError(index);
         } else {
             errors.addError(
                     index,

@@ -56,7 +56,7 @@ public final class HedgedCaller implements AutoCloseable {
     /**
      * Asks each validator at most once per epoch, unless a quorum of the others has answered PRUNED.
      *
-     * @throws ClientException NOT_FOUND from a quorum, a conclusive error of {@link ErrorTally}, or else UNAVAILABLE with
+     * @throws ClientException NOT_FOUND from a quorum, which may lag (see {@link HistoryCaller}), a conclusive error of {@link ErrorTally}, or else UNAVAILABLE with
      *     failureMessage
      */
     public <T> T callAnyValidator(
@@ -140,7 +140,12 @@ public final class HedgedCaller implements AutoCloseable {
             long startNanos,
             Duration timeout,
             String failureMessage) {
-        ErrorTally errors = new ErrorTally(context::getCommittee);
+        // By validator index, when its open call began.
+        Map<Integer, Long> callStartMillis = new HashMap<>();
+        ErrorTally errors = new ErrorTally(
+                context::getCommittee,
+                HedgedCaller::getMillis,
+                index -> callStartMillis.containsKey(index) ? getMillis() - callStartMillis.get(index) : -1);
         Queue<Integer> unaskedValidators = new ArrayDeque<>(context.listValidators(credentials));
         Set<Integer> failedValidators = new HashSet<>();
         Set<Integer> denyingValidators = new HashSet<>();
@@ -148,6 +153,7 @@ public final class HedgedCaller implements AutoCloseable {
         BlockingQueue<Map.Entry<Integer, CompletableFuture<T>>> replies = new LinkedBlockingQueue<>();
         try {
             int addedCount = 1;
+            long repeatNanos = System.nanoTime();
             while ((!unaskedValidators.isEmpty() || !connections.isEmpty() || errors.hasPrunedQuorum())
                     && errors.findConclusiveError() == null
                     && context.getCommittee().epoch() == committee.epoch()) {
@@ -159,34 +165,37 @@ public final class HedgedCaller implements AutoCloseable {
                     int validatorIndex = unaskedValidators.remove();
                     ValidatorConnection connection = openConnection(validatorIndex);
                     connections.put(validatorIndex, connection);
+                    callStartMillis.put(validatorIndex, getMillis());
                     CompletableFuture<T> reply = query.apply(connection);
                     reply.whenComplete((result, failure) -> replies.add(Map.entry(validatorIndex, reply)));
                 }
                 Map.Entry<Integer, CompletableFuture<T>> reply =
                         replies.poll(Math.min(HEDGE_DELAY_NANOS, remainingNanos), TimeUnit.NANOSECONDS);
                 addedCount = reply == null ? connections.size() + failedValidators.size() : 2;
+                if (errors.hasPrunedQuorum() && System.nanoTime() - repeatNanos >= HEDGE_DELAY_NANOS) {
+                    repeatNanos = System.nanoTime();
+                    failedValidators.stream()
+                            .filter(index -> !errors.hasPrunedAnswer(index)
+                                    && !connections.containsKey(index)
+                                    && !unaskedValidators.contains(index))
+                            .toList()
+                            .forEach(unaskedValidators::add);
+                    addedCount = unaskedValidators.size();
+                }
                 if (reply == null) {
-                    if (errors.hasPrunedQuorum()) {
-                        failedValidators.stream()
-                                .filter(index -> !errors.hasPrunedAnswer(index)
-                                        && !connections.containsKey(index)
-                                        && !unaskedValidators.contains(index))
-                                .toList()
-                                .forEach(unaskedValidators::add);
-                    }
                     continue;
                 }
                 int validatorIndex = reply.getKey();
                 try {
                     return ClientException.joinCall(reply.getValue());
                 } catch (ClientException error) {
-                    // A quorum includes an honest signer of every checkpoint that precedes the call.
                     if (error.getCode() == ErrorCode.NOT_FOUND
                             && denyingValidators.add(validatorIndex)
                             && denyingValidators.size() >= committee.getQuorumSize()) {
                         throw error;
                     }
                     closeConnection(Objects.requireNonNull(connections.remove(validatorIndex)));
+                    callStartMillis.remove(validatorIndex);
                     failedValidators.add(validatorIndex);
                     errors.addError(validatorIndex, error);
                 }
@@ -204,6 +213,10 @@ public final class HedgedCaller implements AutoCloseable {
     public void close() {
         isClosed = true;
         openConnections.forEach(ValidatorConnection::close);
+    }
+
+    private static long getMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private ValidatorConnection openConnection(int validatorIndex) {

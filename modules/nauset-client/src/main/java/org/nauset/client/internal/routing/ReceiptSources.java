@@ -52,7 +52,7 @@ final class ReceiptSources {
     }
 
     /** Returns false for a repeat. Every stream began at or below the next ordinal, and has no gap. */
-    boolean acceptOrdinal(Link link, long ordinal) {
+    boolean acceptOrdinal(@Nullable Link link, long ordinal) {
         if (ordinal != nextOrdinal) {
             return false;
         }
@@ -85,15 +85,6 @@ final class ReceiptSources {
     long findLagStartMillis(Link link) {
         Source source = findSource(link);
         return source != null && source.endOrdinal < source.awaitedOrdinal ? source.awaitedMillis : Long.MAX_VALUE;
-    }
-
-    /** The age of the validator's stream, or -1 if it has none. */
-    long findStreamAgeMillis(int validatorIndex, long nowMillis) {
-        return sources.stream()
-                .filter(source -> source.link.validatorIndex == validatorIndex)
-                .mapToLong(source -> nowMillis - source.startMillis)
-                .findFirst()
-                .orElse(-1);
     }
 
     boolean isEmpty() {

@@ -29,6 +29,9 @@ public final class Router {
 
         void handleLinkFailure(int validatorIndex, ClientException error);
 
+        /** No validator delivers the receipt at the next ordinal. The owner must skip that, or close the router. */
+        void handlePrunedOrdinal(ClientException error);
+
         /** An input from a validator has been processed, and the owner must call {@link Router#runStep}. */
         void handleEvent();
     }
@@ -68,6 +71,8 @@ public final class Router {
     private ValidatorDirectory directory;
     private boolean hasHadReadyLink;
     private @Nullable HistoryCheck historyCheck;
+    /** From a link's PRUNED until a link delivers a receipt. */
+    private @Nullable RetentionSearch retentionSearch;
 
     /** Both are cleared by a receipt. */
     private @Nullable ClientException lastRejection;
@@ -130,6 +135,7 @@ public final class Router {
             checkProof(link);
         }
         long checkMillis = historyCheck == null ? Long.MAX_VALUE : historyCheck.runStep(nowMillis);
+        checkMillis = Math.min(checkMillis, advanceRetentionSearch(nowMillis));
         long waitedMillis = Math.min(
                 Math.max(getWaitedMillis(nowMillis), getHistoryWaitedMillis(nowMillis)),
                 nowMillis - timing.getOutageEndMillis());
@@ -199,14 +205,11 @@ public final class Router {
         return sources.getNextOrdinal();
     }
 
-    /** The age of the validator's receipt stream, or -1 if it has none. */
-    public long findStreamAgeMillis(int validatorIndex) {
-        return sources.findStreamAgeMillis(validatorIndex, ports.getMillis());
-    }
-
     /** Gives up the receipt at the next ordinal. */
     public void skipOrdinal() {
         sources.skipOrdinal();
+        closeRetentionSearch();
+        openRetentionSearch();
     }
 
     /** The age of the oldest open envelope, without the time that it queued behind others; 0 if there is none. */
@@ -246,6 +249,7 @@ public final class Router {
 
     public void close() {
         pool.closeLinks(ports.getMillis());
+        closeRetentionSearch();
     }
 
     @Override
@@ -262,6 +266,49 @@ public final class Router {
                         && historyCheck.getWaitedMillis(ports.getMillis()) >= CONGESTED_WAIT_MILLIS
                 ? historyCheck.createWaitError()
                 : error;
+    }
+
+    private RetentionSearch openRetentionSearch() {
+        if (retentionSearch == null) {
+            retentionSearch = new RetentionSearch(
+                    ports, sources, receipts -> deliverReceipts(null, receipts), listener::handleEvent);
+        }
+        return retentionSearch;
+    }
+
+    /** Returns when to call it again. */
+    private long advanceRetentionSearch(long nowMillis) {
+        if (retentionSearch == null) {
+            return Long.MAX_VALUE;
+        }
+        long dueMillis = retentionSearch.runStep(nowMillis);
+        ClientException pruned = retentionSearch.findPrunedError();
+        if (pruned == null) {
+            return dueMillis;
+        }
+        listener.handlePrunedOrdinal(pruned);
+        return nowMillis;
+    }
+
+    private void closeRetentionSearch() {
+        if (retentionSearch != null) {
+            retentionSearch.close();
+            retentionSearch = null;
+        }
+    }
+
+    /** @param link null for the receipts of the {@link RetentionSearch} */
+    private void deliverReceipts(@Nullable Link link, List<Receipt> receipts) {
+        long nowMillis = ports.getMillis();
+        lastRejection = null;
+        lastFailure = null;
+        timing.recordBlock(receipts.get(0).checkpoint().header(), getWaitedMillis(nowMillis), nowMillis);
+        for (Receipt receipt : receipts) {
+            if (sources.acceptOrdinal(link, receipt.leaf().ordinal())) {
+                listener.handleReceipt(receipt);
+            }
+        }
+        listener.handleEvent();
     }
 
     /** A link that streams receipts proves itself only by also delivering the receipt of what it included. */
@@ -426,23 +473,20 @@ public final class Router {
         public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
             sources.recordDelivery(link, endOrdinal);
             if (endOrdinal > sources.getNextOrdinal()) {
-                long nowMillis = ports.getMillis();
-                lastRejection = null;
-                lastFailure = null;
-                timing.recordBlock(receipts.get(0).checkpoint().header(), getWaitedMillis(nowMillis), nowMillis);
+                closeRetentionSearch();
+                deliverReceipts(link, receipts);
+            } else {
+                listener.handleEvent();
             }
-            for (Receipt receipt : receipts) {
-                if (sources.acceptOrdinal(link, receipt.leaf().ordinal())) {
-                    listener.handleReceipt(receipt);
-                }
-            }
-            listener.handleEvent();
         }
 
         @Override
         public void handleFailure(ClientException error) {
             lastFailure = error;
             pool.closeFailedLink(link, error.getCode(), ports.getMillis());
+            if (error.getCode() == ErrorCode.PRUNED) {
+                openRetentionSearch().recordPrunedLink(link.validatorIndex);
+            }
             listener.handleLinkFailure(link.validatorIndex, error);
             listener.handleEvent();
         }

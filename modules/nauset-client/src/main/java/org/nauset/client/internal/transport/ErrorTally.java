@@ -1,6 +1,8 @@
 package org.nauset.client.internal.transport;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +17,14 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** The last error of each validator. One validator's error may be a lie; f + 1 equal codes include an honest one. */
 public final class ErrorTally {
-    /** Enough to ask 150 validators in turn. Older errors belong to another incident. */
-    private static final long ERROR_LIFETIME_MILLIS = 300_000;
-
+    /** Older errors belong to another incident. */
+    private static final long MIN_ERROR_LIFETIME_MILLIS = 300_000;
+    /** Enough to ask all validators in turn twice, if each of f liars takes 14 s. */
+    private static final long ERROR_LIFETIME_MILLIS_PER_VALIDATOR = 10_000;
+    /** A liar could otherwise begin to deliver, and fail, without an end. */
+    private static final int MAX_LATE_STREAM_FAILURE_COUNT = 2;
     /** After a quorum has answered PRUNED, the time for another validator to deliver. The remaining ones may all be faulty. */
-    private static final long ANSWER_TIMEOUT_MILLIS = 10_000;
+    public static final long ANSWER_TIMEOUT_MILLIS = 10_000;
 
     private record Failure(ClientException error, long timeMillis) {}
 
@@ -28,6 +33,8 @@ public final class ErrorTally {
     private final Map<Integer, Failure> failures = new LinkedHashMap<>();
     private final Map<Integer, ClientException> errors = Maps.transformValues(failures, Failure::error);
     private final IntToLongFunction silenceMillis;
+    /** A validator's index for each of its streams that has failed since answerDeadlineMillis. */
+    private final Multiset<Integer> lateStreamFailures = HashMultiset.create();
 
     /** While a quorum's last errors are PRUNED, ANSWER_TIMEOUT_MILLIS after that began. */
     private long answerDeadlineMillis = Long.MAX_VALUE;
@@ -49,8 +56,12 @@ public final class ErrorTally {
 
     public void addError(int validatorIndex, ClientException error) {
         long nowMillis = clockMillis.getAsLong();
-        failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > ERROR_LIFETIME_MILLIS);
+        long lifetimeMillis = Math.max(
+                MIN_ERROR_LIFETIME_MILLIS,
+                ERROR_LIFETIME_MILLIS_PER_VALIDATOR * committee.get().getValidatorCount());
+        failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > lifetimeMillis);
         if (!hasPrunedQuorum()) {
+            lateStreamFailures.clear();
             answerDeadlineMillis = nowMillis + ANSWER_TIMEOUT_MILLIS;
         }
         failures.put(validatorIndex, new Failure(error, nowMillis));
@@ -65,6 +76,13 @@ public final class ErrorTally {
                     validatorIndex,
                     new ClientException(
                             ErrorCode.UNAVAILABLE, "validatorIndex=" + validatorIndex + " delivers nothing"));
+        }
+    }
+
+    /** The validator's stream has ended without the data, or with invalid data. */
+    public void recordStreamFailure(int validatorIndex) {
+        if (hasPrunedQuorum() && clockMillis.getAsLong() >= answerDeadlineMillis) {
+            lateStreamFailures.add(validatorIndex);
         }
     }
 
@@ -89,6 +107,11 @@ public final class ErrorTally {
     /** If true, asking the other validators again will yield the data or {@link #findPrunedError}. */
     public boolean hasPrunedQuorum() {
         return countErrors(ErrorCode.PRUNED) >= committee.get().getQuorumSize();
+    }
+
+    /** Whether an honest validator has answered PRUNED. */
+    public boolean hasHonestPrunedAnswer() {
+        return countErrors(ErrorCode.PRUNED) > committee.get().getFaultBound();
     }
 
     public void clear() {
@@ -124,8 +147,10 @@ public final class ErrorTally {
                 .orElseThrow();
     }
 
-    private boolean lacksData(int validatorIndex) {
-        if (hasPrunedAnswer(validatorIndex)) {
+    /** Whether {@link #findPrunedError} needs no further answer from the validator. */
+    public boolean lacksData(int validatorIndex) {
+        if (hasPrunedAnswer(validatorIndex)
+                || lateStreamFailures.count(validatorIndex) >= MAX_LATE_STREAM_FAILURE_COUNT) {
             return true;
         }
         long streamSilenceMillis = silenceMillis.applyAsLong(validatorIndex);

@@ -14,6 +14,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.epoch.EpochFollower;
+import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
@@ -26,6 +27,8 @@ import org.nauset.protocol.genesis.Genesis;
 public final class NetworkGatewayPorts implements GatewayPorts {
     /** 9,000 gateways then fetch a proof of 150 validators at 2.3 MB/s from each of 64. */
     private static final Duration MAX_EPOCH_FETCH_DELAY = Duration.ofSeconds(4);
+
+    private static final Duration END_QUERY_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClientContext context;
     private final EpochFollower epochs;
@@ -98,7 +101,8 @@ public final class NetworkGatewayPorts implements GatewayPorts {
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
     public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
         context.getEndQuery()
-                .findEndHeight(context, credentials)
+                .findEndHeight(() -> EndPositionQuery.findEnd(context, credentials, END_QUERY_TIMEOUT)
+                        .height())
                 .whenCompleteAsync(
                         (height, failure) -> {
                             if (failure == null) {

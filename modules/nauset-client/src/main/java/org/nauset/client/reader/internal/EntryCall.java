@@ -13,6 +13,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.client.reader.EntryBlock;
+import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.grpc.EntryChunk;
@@ -26,6 +27,9 @@ final class EntryCall {
     private static final int MAX_PENDING_BLOCKS = 8;
 
     private static final long MAX_PENDING_BYTES = 4 << 20;
+
+    /** An honest validator's chunks fill TARGET_MESSAGE_BYTES, so less than this without a block's end is no progress. */
+    private static final long MIN_PROGRESS_BYTES = ApiMessages.TARGET_MESSAGE_BYTES / 2;
 
     private record PendingBlock(long sizeBytes, CompletableFuture<EntryBlock> result) {}
 
@@ -43,6 +47,9 @@ final class EntryCall {
     private @Nullable ClientException endError;
     private boolean isChunkRequested = true;
     private boolean hasNewEntries;
+    /** Since the last chunk that counted as progress. */
+    private long receivedBytes;
+
     private boolean hasDelivered;
     private boolean isPaused;
     private boolean isClosed;
@@ -84,7 +91,7 @@ final class EntryCall {
         return isChunkRequested ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNanos) : 0;
     }
 
-    /** Whether the validator has sent any entry. */
+    /** Whether the validator has sent a block, or MIN_PROGRESS_BYTES of one. */
     boolean hasDelivered() {
         return hasDelivered;
     }
@@ -135,9 +142,12 @@ final class EntryCall {
 
     private void addChunk(EntryChunk chunk) {
         isChunkRequested = false;
-        hasNewEntries = !chunk.getEntries().isEmpty();
-        hasDelivered = hasDelivered || hasNewEntries;
         BlockAssembler.EncodedBlock encoded = assembler.addChunk(chunk);
+        boolean isPartial = assembler.getCheckpoint() != null;
+        receivedBytes += isPartial ? chunk.getEntries().size() : 0;
+        hasNewEntries = encoded != null || receivedBytes >= MIN_PROGRESS_BYTES;
+        receivedBytes = hasNewEntries ? 0 : receivedBytes;
+        hasDelivered = hasDelivered || hasNewEntries;
         Checkpoint checkpoint = assembler.getCheckpoint();
         if (encoded != null) {
             CompletableFuture<EntryBlock> block = CompletableFuture.supplyAsync(

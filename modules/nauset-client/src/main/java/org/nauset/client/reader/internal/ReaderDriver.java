@@ -178,6 +178,9 @@ public final class ReaderDriver implements AutoCloseable {
                 checkOpen();
                 event.run();
                 updateValidators();
+                if (pinnedIndex == null) {
+                    selector.setSearching(errors.hasHonestPrunedAnswer(), getNowMillis());
+                }
                 selector.advanceTime(getNowMillis());
                 isUpToDate = selector.isUpToDate() && hasRecentCheckpoint();
                 if (isUpToDate) {
@@ -202,10 +205,19 @@ public final class ReaderDriver implements AutoCloseable {
         }
     }
 
-    /** A pinned reader's indexes are not those of validators, but its first PRUNED is conclusive. */
+    /**
+     * The stream's share of its silence, because all streams share the reader's link. A pinned reader's indexes are not those of
+     * validators, but its first PRUNED is conclusive.
+     */
     private long findSilenceMillis(int validatorIndex) {
         EntryCall call = calls.get(validatorIndex);
-        return call == null ? -1 : call.getSilenceMillis();
+        if (call == null) {
+            return -1;
+        }
+        long streamCount = calls.keySet().stream()
+                .filter(index -> !errors.hasPrunedAnswer(index))
+                .count();
+        return call.getSilenceMillis() / Math.max(1, streamCount);
     }
 
     private int countPreferred() {
@@ -288,11 +300,13 @@ public final class ReaderDriver implements AutoCloseable {
 
     private void handleInvalidReply(int linkIndex, MalformedException cause) {
         selector.handleFailure(linkIndex, getNowMillis());
+        errors.recordStreamFailure(getValidatorIndex(linkIndex));
         recordError(linkIndex, ClientException.createForInvalidReply(getValidatorIndex(linkIndex), cause), true);
     }
 
     private void handleStreamEnd(int linkIndex, ClientException error) {
         selector.handleFailure(linkIndex, getNowMillis());
+        errors.recordStreamFailure(getValidatorIndex(linkIndex));
         recordError(
                 linkIndex, error, error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED);
     }

@@ -26,9 +26,11 @@ import org.nauset.protocol.block.BlockHeader;
  *       they share the reader's link, and a wave of challengers is added if the delay has grown. When the delay is below the
  *       timeout, the last supplier remains and the state becomes STREAMING. The same happens when no number of sources
  *       helps; the reader's own link is then the limit, and the timeout grows.
+ *   <li>SEARCHING: retention has deleted the position at an honest validator. Every validator is connected, and each that claims the
+ *       position is a source until it fails. The first block, or the owner's conclusion, makes the state STREAMING.
  * </ul>
  *
- * <p>In both states, a reader that is far behind distant validators also reads later ranges from other validators.
+ * <p>In all states, a reader that is far behind distant validators also reads later ranges from other validators.
  */
 final class SourceSelector {
     /** Above the differences between honest validators; five steps and a poll interval stay below 3 s. */
@@ -52,7 +54,8 @@ final class SourceSelector {
 
     private enum State {
         STREAMING,
-        RACING
+        RACING,
+        SEARCHING
     }
 
     private final ReaderPort port;
@@ -109,6 +112,20 @@ final class SourceSelector {
     void changeValidators(List<Integer> validators, int preferredCount, int faultBound, IntPredicate isUnchanged) {
         closeStreams(stream -> !isUnchanged.test(stream.link.validatorIndex));
         pool.changeValidators(validators, preferredCount, Math.max(faultBound + 1, MAX_RANGE_COUNT), isUnchanged);
+    }
+
+    void setSearching(boolean isSearching, long nowMillis) {
+        if (isSearching == (state == State.SEARCHING)) {
+            return;
+        }
+        pool.setConnectsAll(isSearching);
+        if (isSearching) {
+            state = State.SEARCHING;
+            targetSourceCount = Integer.MAX_VALUE;
+        } else {
+            meter.resetDelay();
+            finishRace(nowMillis);
+        }
     }
 
     /** Makes every decision. Call it after each event, and several times per step. */
@@ -226,7 +243,7 @@ final class SourceSelector {
                 leader = null;
                 startStep(true, nowMillis);
             }
-        } else if (nowMillis - stepStartMillis >= STEP_MILLIS) {
+        } else if (state == State.RACING && nowMillis - stepStartMillis >= STEP_MILLIS) {
             if (!isLate) {
                 finishRace(nowMillis);
             } else if (waveCount < MAX_WAVE_COUNT) {

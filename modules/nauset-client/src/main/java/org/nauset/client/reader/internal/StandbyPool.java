@@ -24,6 +24,7 @@ final class StandbyPool {
     private final ReaderPort port;
     private final RandomGenerator random;
     private int standbyCount;
+    private boolean connectsAll;
 
     StandbyPool(ReaderPort port, RandomGenerator random) {
         this.port = port;
@@ -46,6 +47,11 @@ final class StandbyPool {
                 .forEach(link -> port.closeConnection(link.validatorIndex));
     }
 
+    /** The connections that it adds remain until they fail. */
+    void setConnectsAll(boolean connectsAll) {
+        this.connectsAll = connectsAll;
+    }
+
     ReaderLink getLink(int validatorIndex) {
         return Objects.requireNonNull(links.get(validatorIndex));
     }
@@ -63,7 +69,7 @@ final class StandbyPool {
                 .sorted(Comparator.comparingLong(link -> link.dueMillis))
                 .toList();
         for (ReaderLink link : idleLinks) {
-            if (link.isPreferred || missingCount-- > 0) {
+            if (connectsAll || link.isPreferred || missingCount-- > 0) {
                 link.isConnected = true;
                 link.dueMillis = nowMillis + (link.isPreferred ? 0 : random.nextLong(POLL_INTERVAL_MILLIS));
                 link.connectMillis = link.dueMillis;

@@ -61,6 +61,24 @@ class ErrorTallyTest {
         assertThat(errors.findConclusiveError()).hasMessageStartingWith("PRUNED");
     }
 
+    /** A gateway asks one validator at a time for a receipt, and a liar can use 14 s of that. */
+    @Test
+    void concludesPrunedAfterTwoPassesOver21SlowLiars() {
+        ErrorTally largeTally = new ErrorTally(
+                DealtCluster.dealLocalCluster(64, 1, new Random(1)).genesis()::createCommittee, () -> nowMillis);
+        for (int count = 0; count < 2 * 64; count++) {
+            int validatorIndex = count % 64;
+            boolean isLiar = validatorIndex % 3 == 1;
+            nowMillis += isLiar ? 14_000 : 100;
+            if (!largeTally.hasPrunedAnswer(validatorIndex)) {
+                largeTally.addError(
+                        validatorIndex, new ClientException(isLiar ? ErrorCode.UNAVAILABLE : ErrorCode.PRUNED, "test"));
+            }
+        }
+
+        assertThat(largeTally.findPrunedError()).hasMessageStartingWith("PRUNED");
+    }
+
     @Test
     void concludesNotEnrolledOnlyFromAQuorum() {
         addErrors(ErrorCode.UNAVAILABLE, 4, 5, 6);

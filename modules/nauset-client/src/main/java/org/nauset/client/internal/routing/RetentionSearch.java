@@ -1,0 +1,179 @@
+package org.nauset.client.internal.routing;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/**
+ * After a link has answered PRUNED, asks all validators for the receipts from one ordinal, over connections of its own, which
+ * liars cannot hold as they can the links. It ends with {@link ErrorTally#findPrunedError}, or when the owner closes it. A
+ * validator that has the receipts streams them meanwhile.
+ */
+final class RetentionSearch {
+    /** The time for another link to deliver, which is the usual case. */
+    private static final long START_DELAY_MILLIS = 1000;
+    /** Between passes over the validators that have not answered PRUNED. */
+    private static final long PASS_DELAY_MILLIS = 1000;
+    /** After more than f validators have failed, the first PRUNED was probably a lie, so the next attempt backs off. */
+    private static final long MIN_RETRY_MILLIS = 10_000;
+
+    private static final long MAX_RETRY_MILLIS = 3_600_000;
+
+    private final GatewayPorts ports;
+    private final ReceiptSources sources;
+    private final Consumer<List<Receipt>> receiptHandler;
+    private final Runnable eventHandler;
+    private final ErrorTally errors;
+    private final Queue<Integer> unaskedValidators = new ArrayDeque<>();
+    private final List<Stream> streams = new ArrayList<>();
+
+    /** The validators whose links have answered PRUNED for this ordinal. */
+    private final BitSet reportingValidators = new BitSet();
+
+    private long nextPassMillis = Long.MAX_VALUE;
+    // Since the first pass of the present attempt began.
+    private int prunedCount;
+    private int failureCount;
+    /** The attempts that have found neither a receipt nor a quorum. */
+    private int attemptCount;
+
+    RetentionSearch(
+            GatewayPorts ports, ReceiptSources sources, Consumer<List<Receipt>> receiptHandler, Runnable eventHandler) {
+        this.ports = ports;
+        this.sources = sources;
+        this.receiptHandler = receiptHandler;
+        this.eventHandler = eventHandler;
+        errors = new ErrorTally(ports::getCommittee, ports::getMillis);
+        schedulePass();
+    }
+
+    /** Each validator can end the backoff once. */
+    void recordPrunedLink(int validatorIndex) {
+        if (!reportingValidators.get(validatorIndex)) {
+            reportingValidators.set(validatorIndex);
+            schedulePass();
+        }
+    }
+
+    @Nullable
+    ClientException findPrunedError() {
+        return errors.findPrunedError();
+    }
+
+    /** Returns when to call it again. */
+    long runStep(long nowMillis) {
+        for (Stream stream : List.copyOf(streams)) {
+            if (nowMillis >= stream.deadlineMillis) {
+                endStream(
+                        stream,
+                        new ClientException(
+                                ErrorCode.UNAVAILABLE,
+                                "validatorIndex=" + stream.validatorIndex + " delivers nothing"));
+            }
+        }
+        if (streams.isEmpty() && unaskedValidators.isEmpty() && nowMillis >= nextPassMillis) {
+            startPass();
+        }
+        // A false PRUNED therefore costs few handshakes at a time.
+        while (streams.size() < 2 * (prunedCount + 1) && !unaskedValidators.isEmpty()) {
+            streams.add(new Stream(unaskedValidators.remove(), nowMillis));
+        }
+        return streams.stream().mapToLong(stream -> stream.deadlineMillis).min().orElse(nextPassMillis);
+    }
+
+    void close() {
+        streams.forEach(stream -> stream.connection.close());
+        streams.clear();
+        unaskedValidators.clear();
+    }
+
+    private void schedulePass() {
+        nextPassMillis = Math.min(nextPassMillis, ports.getMillis() + START_DELAY_MILLIS);
+    }
+
+    private void startPass() {
+        if (!errors.hasPrunedQuorum()) {
+            errors.clear();
+            prunedCount = 0;
+            failureCount = 0;
+        }
+        ports
+                .getDirectory()
+                .listValidators(
+                        ports.getIdentity().memberIndex(),
+                        new Random(ports.getRandom().nextLong()))
+                .stream()
+                .filter(index -> !errors.hasPrunedQuorum() || !errors.lacksData(index))
+                .forEach(unaskedValidators::add);
+    }
+
+    private void endStream(Stream stream, ClientException error) {
+        streams.remove(stream);
+        stream.connection.close();
+        errors.addError(stream.validatorIndex, error);
+        if (error.getCode() == ErrorCode.PRUNED) {
+            prunedCount++;
+        } else if (++failureCount > ports.getCommittee().getFaultBound() + 2 * prunedCount) {
+            unaskedValidators.clear();
+        }
+        if (streams.isEmpty() && unaskedValidators.isEmpty()) {
+            nextPassMillis = ports.getMillis() + drawPassDelay();
+        }
+    }
+
+    private long drawPassDelay() {
+        if (errors.hasHonestPrunedAnswer()) {
+            return errors.hasPrunedQuorum() ? PASS_DELAY_MILLIS : MIN_RETRY_MILLIS;
+        }
+        return Backoff.drawDelay(MIN_RETRY_MILLIS, attemptCount++, MAX_RETRY_MILLIS, ports.getRandom());
+    }
+
+    private final class Stream implements GatewayConnection.Listener {
+        final int validatorIndex;
+        final GatewayConnection connection;
+        long deadlineMillis;
+
+        Stream(int validatorIndex, long nowMillis) {
+            this.validatorIndex = validatorIndex;
+            deadlineMillis = nowMillis + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            connection = ports.openConnection(validatorIndex, this);
+            connection.startReceipts(sources.getNextOrdinal());
+        }
+
+        @Override
+        public void handleConnected() {
+            deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+        }
+
+        @Override
+        public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
+            if (endOrdinal <= sources.getNextOrdinal()) {
+                return;
+            }
+            // The other answers concern an earlier ordinal.
+            streams.remove(this);
+            close();
+            errors.clear();
+            streams.add(this);
+            reportingValidators.clear();
+            attemptCount = 0;
+            deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            receiptHandler.accept(receipts);
+        }
+
+        @Override
+        public void handleFailure(ClientException error) {
+            endStream(this, error);
+            eventHandler.run();
+        }
+    }
+}

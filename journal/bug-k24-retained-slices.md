@@ -18,5 +18,4 @@ per frame of an incomplete request, for the frame's header, padding and objects.
 
 **Cost.** One more copy of all client input, on the heap. Its CPU time was not measured.
 
-**Same mistake.** By reading, the Java client's gRPC channel keeps slices of a lying validator's responses in the same way. That is neither
-tested nor fixed.
+**Same mistake.** The Java client kept slices of a lying validator's responses [in the same way](bug-client-retained-frames.md).

@@ -91,9 +91,7 @@ public final class FakeCluster implements AutoCloseable {
         signingContext = genesis.computeSigningContext();
         ledger = new FakeLedger(genesis, checkpointKey);
         for (int index = 0; index < validatorCount; index++) {
-            SigningKey key = Ed25519Keys.createSigningKey(
-                    dealt.memberSecrets().get(index).validatorSeed().toByteArray());
-            validators.add(new FakeValidator(index, this, TlsIdentity.generate(signingContext, index, key)));
+            validators.add(new FakeValidator(index, this, createTlsIdentity(index)));
             addresses.put(index, validators.get(index).getAddress());
         }
         context = ClientContext.open(genesis, addresses, preferredValidators, 2);
@@ -150,6 +148,12 @@ public final class FakeCluster implements AutoCloseable {
                 CallerRole.MEMBER,
                 memberIndex,
                 dealt.memberSecrets().get(memberIndex).memberSeed().toByteArray());
+    }
+
+    public TlsIdentity createTlsIdentity(int validatorIndex) {
+        SigningKey key = Ed25519Keys.createSigningKey(
+                dealt.memberSecrets().get(validatorIndex).validatorSeed().toByteArray());
+        return TlsIdentity.generate(signingContext, validatorIndex, key);
     }
 
     public ClientContext getContext() {

@@ -19,6 +19,7 @@ import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -100,7 +101,10 @@ public final class ClientRuntime implements AutoCloseable {
                 .nameResolverFactory(
                         new AddressResolverProvider(override == null ? member.clientAddress() : override.toString()))
                 .eventLoopGroup(eventLoop)
-                .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channelFactory(
+                        () -> FrameGuard.guardChannel(
+                                Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel()),
+                        InetSocketAddress.class)
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // Keeps this socket's ephemeral port from blocking a validator that restarts on the same host.
                 .withOption(ChannelOption.SO_REUSEADDR, true)

@@ -133,6 +133,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
     public void stopReceipts() {
         if (receiptStream != null) {
             receiptStream.call.cancel("the gateway has another receipt source", null);
+            ValidatorConnection.discardMessages(receiptStream.call);
             receiptStream = null;
         }
     }

@@ -108,7 +108,14 @@ public final class ValidatorConnection implements AutoCloseable {
     <Q, R> CompletableFuture<R> callUnaryWithoutDelay(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        ClientCall<Q, R> call = startCall(method, options, reply::complete, reply::completeExceptionally);
+        Consumer<R> replyHandler = message -> {
+            if (!reply.complete(message)) {
+                close();
+            }
+        };
+        ClientCall<Q, R> call = startCall(method, options, replyHandler, reply::completeExceptionally);
+        // A second response would otherwise stay unread, and keep its memory after the call's end.
+        call.request(1);
         call.sendMessage(request);
         call.halfClose();
         return reply;
@@ -190,7 +197,7 @@ public final class ValidatorConnection implements AutoCloseable {
      * A call that the validator or the network has ended keeps its unread messages, up to a flow-control window of direct
      * memory, until they are requested. Shutting the channel down does not release them.
      */
-    private static void discardMessages(ClientCall<?, ?> call) {
+    static void discardMessages(ClientCall<?, ?> call) {
         try {
             call.request(Integer.MAX_VALUE);
         } catch (RejectedExecutionException exception) {

@@ -90,7 +90,8 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Submits payload under the next sequence number. The first such instruction waits until a validator has proved a new
-     * block, so that an earlier entry with an equal payload gives CONFLICT.
+     * block, so that an earlier entry with an equal payload gives CONFLICT. If a receipt of an earlier process has raised the next
+     * number, the call also cancels the unused numbers in between.
      *
      * @throws ClientException OVERLOADED at the in-flight limit, MALFORMED if the payload is too large, REVOKED, or
      *     UNAVAILABLE if the gateway is closed
@@ -121,6 +122,7 @@ public final class Gateway implements AutoCloseable {
     public Submission submit(Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
         checkPayload(payload, deadline);
         PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload), convertDeadline(deadline));
+        table.cancelSkippedSequences().forEach(skipped -> driver.addRequest(skipped, true));
         boolean isRecorded = false;
         try {
             sequenceRecorder.accept(instruction.sequence);

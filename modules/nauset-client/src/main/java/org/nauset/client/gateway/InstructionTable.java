@@ -1,5 +1,7 @@
 package org.nauset.client.gateway;
 
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -27,6 +29,9 @@ final class InstructionTable {
 
     /** The numbers that are below the start's nextSequence, have been in flight, or are final. */
     private final RangeSet<Long> usedSequences = TreeRangeSet.create();
+
+    /** The unused numbers below a receipt of an earlier process that has raised nextSequence. */
+    private final RangeSet<Long> skippedSequences = TreeRangeSet.create();
 
     private final int sequenceWindow;
     private final int maxLimit;
@@ -78,6 +83,16 @@ final class InstructionTable {
                         sequence, null, Envelope.NO_DEADLINE, true, usedSequences.contains(sequence)));
     }
 
+    /** Returns a new cancellation for each number that {@link #addNext} has skipped, and that would otherwise stay a gap. */
+    synchronized List<PendingInstruction> cancelSkippedSequences() {
+        if (skippedSequences.isEmpty() || closeReason != null) {
+            return List.of();
+        }
+        return ImmutableRangeSet.copyOf(skippedSequences).asSet(DiscreteDomain.longs()).stream()
+                .map(this::addCancellation)
+                .toList();
+    }
+
     synchronized PendingInstruction addInstruction(PendingInstruction instruction) {
         instructions.put(instruction.sequence, instruction);
         inFlightBytes += instruction.getPayloadBytes();
@@ -91,6 +106,9 @@ final class InstructionTable {
         if (instruction != null) {
             inFlightBytes -= instruction.getPayloadBytes();
         } else {
+            if (sequence > nextSequence) {
+                skippedSequences.add(Range.closedOpen(nextSequence, sequence));
+            }
             markUsed(sequence);
         }
         return instruction;
@@ -168,6 +186,9 @@ final class InstructionTable {
     private void markUsed(long sequence) {
         nextSequence = Math.max(nextSequence, sequence + 1);
         usedSequences.add(Range.closedOpen(sequence, sequence + 1));
+        if (!skippedSequences.isEmpty()) {
+            skippedSequences.remove(Range.closedOpen(sequence, sequence + 1));
+        }
     }
 
     private long getLowestSequence(long newSequence) {

@@ -270,6 +270,39 @@ class GatewayHistoryTest {
                 .doesNotHaveDuplicates();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsTheNumbersThatALateReceiptOfAnEarlierProcessSkips(boolean isOrdered) {
+        Gateway gateway = Gateway.open(
+                ports, GatewaySettings.DEFAULTS.withOrdered(isOrdered), GatewayStart.FIRST_USE, receipt -> {});
+        assertThat(runForStatuses(submitPayments(gateway, 1))).containsExactly(Status.FINAL);
+        addPayments(5, 6);
+        addPayments(2, 3);
+        ports.runUntil(ports.getMillis() + 1000);
+
+        assertThat(runForStatuses(submitPayments(gateway, 1))).containsExactly(Status.FINAL);
+
+        assertThat(ports.listSentSequences()).containsOnly(0L, 1L, 3L, 4L, 6L);
+        assertThat(ports.getEntryCount()).isEqualTo(7);
+        assertThat(gateway.getStatistics().inFlightCount()).isZero();
+    }
+
+    @Test
+    void leavesTheGapsOfAnApplicationThatSuppliesNumbers() {
+        Gateway gateway = openGateway(GatewayStart.FIRST_USE);
+        addPayments(2, 3);
+        ports.runUntil(1000);
+
+        List<Submission> submissions = List.of(
+                gateway.submit(0, PAYLOAD),
+                gateway.submit(1, PAYLOAD),
+                gateway.submit(4, PAYLOAD),
+                gateway.submit(PAYLOAD));
+
+        assertThat(runForStatuses(submissions)).containsOnly(Status.FINAL);
+        assertThat(ports.listSentSequences()).containsOnly(0L, 1L, 4L, 5L);
+    }
+
     @Test
     void acceptsTheLowestUnusedNumberAfterADescendingSeries() {
         Gateway gateway = Gateway.open(

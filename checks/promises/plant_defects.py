@@ -1,7 +1,10 @@
 """Shows that the checker works: each defect, planted in the records of a correct run, must break its rule."""
 
 import json
+import math
 from base64 import b64decode, b64encode
+from collections import Counter
+from itertools import pairwise
 
 import wire_format as wire
 from check_records import get_genesis_file, read_samples
@@ -9,20 +12,24 @@ from comparison import compare_records
 from reduction import parse_leaf, reduce_lines
 
 # Field indexes, counting the line type.
-RECEIPT_GATEWAY, RECEIPT_DIGEST, RECEIPT_PATH = 2, 10, 11
+RECEIPT_GATEWAY, RECEIPT_CHECKPOINT, RECEIPT_SEQUENCE, RECEIPT_DIGEST, RECEIPT_PATH = 2, 3, 9, 10, 11
 ENTRY_POSITION, ENTRY_MEMBER, ENTRY_CLIENT, ENTRY_PAYLOAD = 1, 3, 4, 7
-SUBMIT_PAYLOAD = 4
+SUBMIT_GATEWAY, SUBMIT_SEQUENCE, SUBMIT_PAYLOAD = 2, 3, 4
 TIME = 1
 
 PLANTED_DELAY_MICROS = 60_000_000
 
 
 def find_rows(rows, line_type):
-    """Returns the indexes of the rows of a type; for receipts and submissions, of gateway 0 only."""
-    is_by_gateway = line_type in ("receipt", "submit")
-    return [
-        i for i, row in enumerate(rows) if row[0] == line_type and (not is_by_gateway or row[RECEIPT_GATEWAY] == "0")
-    ]
+    """Returns the indexes of the rows of a type: for receipts and submissions of gateway 0, for entries of the busiest client."""
+    indexes = [index for index, row in enumerate(rows) if row[0] == line_type]
+    if line_type in ("receipt", "submit"):
+        return [index for index in indexes if rows[index][RECEIPT_GATEWAY] == "0"]
+    if line_type == "entry":
+        # The entries of a liar's own gateways have no receipts.
+        [(client_id, _)] = Counter(rows[index][ENTRY_CLIENT] for index in indexes).most_common(1)
+        return [index for index in indexes if rows[index][ENTRY_CLIENT] == client_id]
+    return indexes
 
 
 def find_middle_row(rows, line_type):
@@ -137,7 +144,7 @@ def shift_origin(offset_millis):
 
 
 def add_refusal(rows):
-    rows.insert(-1, ["refuse", rows[find_rows(rows, "submit")[-1]][TIME], "0", "OVERLOADED"])
+    rows.insert(-1, ["refuse", rows[find_rows(rows, "receipt")[-1]][TIME], "0", "OVERLOADED"])
 
 
 # Name, record type, change, and the rules that must all report it.
@@ -172,24 +179,52 @@ DEFECTS = [
 ]
 
 
+def compute_block_micros(checkpoint_text: str, origin_millis: int) -> str:
+    return str(1000 * (wire.decode_header(b64decode(checkpoint_text)).timestamp_millis - origin_millis))
+
+
+def remove_delays(rows: list[list[str]], origin_millis: int) -> None:
+    """Removes the refusals, and moves each submission, receipt and reader's block to its block's timestamp."""
+    rows[:] = [row for row in rows if row[0] != "refuse"]
+    block_micros = [compute_block_micros(row[1], origin_millis) for row in rows if row[0] == "checkpoint"]
+    submissions = {(row[SUBMIT_GATEWAY], row[SUBMIT_SEQUENCE]): row for row in rows if row[0] == "submit"}
+    for previous_row, row in pairwise(rows):
+        if row[0] == "receipt":
+            submission = submissions[row[RECEIPT_GATEWAY], row[RECEIPT_SEQUENCE]]
+            submission[TIME] = row[TIME] = block_micros[int(row[RECEIPT_CHECKPOINT])]
+        elif row[0] == "block" and previous_row[0] == "time":
+            previous_row[TIME] = compute_block_micros(row[1], origin_millis)
+
+
 def check_planted_defects(directory):
-    """directory holds a correct run with stride 1, one load shard and its unreduced records. Returns a verdict."""
+    """directory holds a correct run with stride 1, one load shard and its unreduced records. Returns a verdict.
+
+    The run's delays are removed first, so that the machine's speed neither hides a defect nor breaks a rule without one.
+    """
     scenario = json.loads((directory / "scenario.json").read_text())
     record_files = sorted(directory.rglob("*.record"))
     genesis = json.loads(get_genesis_file(record_files[0]).read_text())
-    lines_by_name = {path.stem: path.read_text().splitlines() for path in record_files}
-    records = {name: reduce_lines(lines, genesis) for name, lines in lines_by_name.items()}
+    rows_by_name = {path.stem: [line.split(" ") for line in path.read_text().splitlines()] for path in record_files}
+    gateway_rows = next(rows for name, rows in rows_by_name.items() if name.startswith("gateways"))
+    origin_millis = int(gateway_rows[find_middle_row(gateway_rows, "origin")][TIME])
+    for rows in rows_by_name.values():
+        remove_delays(rows, origin_millis)
+    # The seconds with a quorum end with the load, and a slow run's blocks may all follow that.
+    scenario["load"]["duration_seconds"] = math.ceil(int(gateway_rows[find_rows(gateway_rows, "receipt")[-1]][TIME]) / 1e6)
+    records = {name: reduce_lines(map(" ".join, rows), genesis) for name, rows in rows_by_name.items()}
     samples = read_samples(directory)
+    rules_without_defect = set(compare_records(scenario, records, samples, checks_latency=True)["violations"])
     violations = {}
     for defect_name, record_type, plant_defect, expected_rules in DEFECTS:
         name = next(name for name in records if name.startswith(record_type))
-        rows = [line.split(" ") for line in lines_by_name[name]]
+        rows = [row.copy() for row in rows_by_name[name]]
         plant_defect(rows)
         changed_records = records | {name: reduce_lines(map(" ".join, rows), genesis)}
         if "checkpoint_signature" not in expected_rules:
             # Signatures are the slow part of a comparison.
             changed_records = {name: record | {"checkpoints": []} for name, record in changed_records.items()}
         rules = set(compare_records(scenario, changed_records, samples, checks_latency=True)["violations"])
+        rules -= rules_without_defect
         if not expected_rules <= rules:
             violations[defect_name] = f"rules={sorted(rules)} report it; expected {sorted(expected_rules)}"
     return {"defect_count": len(DEFECTS), "violations": violations}

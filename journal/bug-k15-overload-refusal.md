@@ -15,19 +15,32 @@ The worst member within its share had a p99 of 3,440 ms. With receipts every 100
 
 **Cause.** Without a surge of its own or full blocks, `InFlightLimit` counted a gap between receipts as 0.5 s, as if it were a failover.
 Every slow block also renewed the allowance for disruptions. In a sudden overload, what gateways accept before their first refusal must drain.
-The refusals within the share were not traced.
+The refusals within the share have [their own entry](bug-refusal-within-share.md).
 
 **Fix** of the first row. A gap counts for as long as the previous one, so repeated gaps count fully, up to 2 s each, and a single one does not. The allowance for
 disruptions ends after 4 s of such time with a backlog above 3 s of receipts.
 
 **Test.** `SlowClusterRefusalTest.refusesInTimeWhenReceiptsArriveEveryTwoSeconds` failed without the fix. The fix has not run on real processes.
 
-**Cost.** A gateway in several consecutive pauses refuses sooner.
+**Cost.** A gateway in several consecutive pauses refuses sooner. The fix also caused [refusals after one pause](bug-refusal-after-pause.md).
 
 ## Still open
 
-The other two rows are unchanged, so `LatencyPromiseTest.meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload` and
-`...refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity` are expected to fail.
+The second row still misses its limit, so `LatencyPromiseTest.meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload` is expected to fail.
+Gateways accept all 66,000 instructions of the model's first second, at a capacity of 29,000/s, and the first confirmed refusals arrive after about 1.7 s.
+Until then a member above its share cannot be told from one that sends a file to a lying validator, which must not be refused.
+
+| Attempt, one to four seeds each | Worst window's p99 (s) | From 10 s on (s) | |
+|---|---|---|---|
+| None (eight seeds) | 9.6 to 15.3 | 3.8 to 3.9 | |
+| An overloaded gateway keeps 1.5 s of receipts for 4 s after a confirmed refusal, not for 0.5 s | 7.0 to 8.0 | 3.3 | Kept |
+| The same after any refusal | 6.8 to 9.2 | 2.8 | One liar could then shrink a gateway's rate without a bound, at a latency above 1.5 s |
+| That, and overloaded at once with an excessive backlog, full blocks and three refusing links | 5.8 to 6.1 | 2.8 | |
+| With two refusing links, and 1.2 s of receipts | 5.4 to 5.6 | 2.6 | Liars could refuse members within their share |
+| With one, and no instruction while the oldest is 1.5 s old | 4.1 | 2.9 | Likewise |
+
+So even trusting the first refusal of a single validator misses 3 s. With the kept rule, a Zipf load of three times the capacity has 13 to 14 s and 3.9 to 4.1 s, and a uniform
+one 7.6 to 8.3 s and 3.9 s.
 
 A smaller collapse, in [the one-hour run](bug-k38-long-runs.md), was in the product's client path, not in the load generator or in ordering:
 

@@ -20,7 +20,14 @@ is expected to fail. The pause's miss was not reproduced, and the simulator's ro
 **Cause.** Not the protocol's timers, as the simulator's rows show. The model misses with validators that are as slow as cold JVMs, while all
 gateways reconnect and resend.
 
-**Not fixed.** It needs a faster start.
+**Not fixed.** It needs a faster start. The model's cold cluster orders 7,500/s in the quorum's first second, and 110,000 to 150,000/s in the next three, against a
+backlog of 320,000 and 40,000 new instructions per second. Those of that first second have a p99 of 4,340 ms, of the next 3,320 ms, and later ones meet the promise.
+
+| Attempt | Worst window's p99 (ms), against a limit of 11,000 |
+|---|---|
+| None | 11,980 |
+| Send the backlog in order, not after new envelopes | 11,310; 11,540. It [delays new instructions](gateway-routing.md#cold-validators) |
+| That, with handshakes that take no time, as a bound on what any rule for links could gain | 10,900; 10,850 |
 
 **Test.** `LatencyPromiseTest.finalizesTheBacklogOfAPowerLossInTime` is expected to fail. The other rows are ordinary tests there and in
 `FinalityLatencyTest`.

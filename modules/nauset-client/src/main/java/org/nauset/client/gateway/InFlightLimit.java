@@ -111,13 +111,19 @@ final class InFlightLimit {
                                 + 4L * SMALL_COUNT;
         boolean isSurge = detectSurge(inFlightCount, nowMillis);
         // A surge makes blocks slow and irregular, which is then no disruption.
-        boolean isRecovering = !isSurge
-                && excessPeriodCount < MAX_RECOVERY_PERIOD_COUNT
-                && (nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis));
+        boolean isDisrupted = !isSurge && (nowMillis < recoveryEndMillis || congestion.isRecovering(nowMillis));
+        boolean isRecovering = isDisrupted && excessPeriodCount < MAX_RECOVERY_PERIOD_COUNT;
         boolean exceedsRecentReceipts = !wasIdle && inFlightCount > receiptCount + SMALL_COUNT;
-        boolean isExcessive = isRecovering ? !wasIdle && isAboveUsualRate : exceedsRecentReceipts;
+        // A rising rate alone exceeds the recent receipts, and in a full cluster validators refuse a heavy member.
+        boolean isWithinShare =
+                congestion.isClusterFull() && router.isOnTime(nowMillis) && !congestion.hasRefusingLink(nowMillis);
+        boolean isExcessive = !isWithinShare && (isRecovering ? !wasIdle && isAboveUsualRate : exceedsRecentReceipts);
         boolean isRefused = congestion.isRefused(nowMillis) && router.hasBacklog(nowMillis);
-        boolean isConfirmed = isExcessive && congestion.isCongested(nowMillis) && router.hasBacklog(nowMillis);
+        // This limit also applies to a shrinking backlog, so it must wait for the end of a disruption's allowance.
+        boolean isConfirmed = isExcessive
+                && (!isDisrupted || isAboveUsualRate)
+                && congestion.isCongested(nowMillis)
+                && router.hasBacklog(nowMillis);
         // A period ends only with progress, so a pause of the cluster counts for nothing.
         long periodCount = (progressMillis - periodStartMillis) / PERIOD_MILLIS;
         if (periodCount > 0) {
@@ -149,7 +155,7 @@ final class InFlightLimit {
             return SMALL_COUNT;
         }
         if (overloadScore >= OVERLOAD_SCORE) {
-            return isRefused
+            return congestion.wasRefused(nowMillis)
                     ? receiptCount / 2 + 1
                     : receiptCount * (BACKLOG_PERIOD_COUNT - 1) / BACKLOG_PERIOD_COUNT + 1;
         }

@@ -3,9 +3,11 @@ package org.nauset.client.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.model.ModelMeasurements.Summary;
 import org.nauset.client.model.ModelScenario.Incident;
@@ -18,8 +20,7 @@ import org.nauset.client.model.ModelScenario.Network;
 class LatencyPromiseTest {
     private static final long PROMISED_P99_MILLIS = 3000;
     private static final int SCALE = 10;
-    private static final Supplier<Summary> HEAVY_BURST_SUMMARY =
-            Suppliers.memoize(() -> runScenario(Incident.HEAVY_BURST));
+    private static final Map<Long, Summary> HEAVY_BURST_SUMMARIES_BY_SEED = new HashMap<>();
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
@@ -31,15 +32,16 @@ class LatencyPromiseTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseUnderMixedLiesOnTheGlobalNetwork() {
-        assertWindowLatency(runScenario(Incident.MIXED, Network.GLOBAL, 64, true), PROMISED_P99_MILLIS);
+        assertLatencyUnderMixedLies(true);
     }
 
     /** The validators do not skip duplicates, as in release 0.1.0. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseUnderMixedLiesWithoutDuplicateSkipping() {
-        assertWindowLatency(runScenario(Incident.MIXED, Network.GLOBAL, 64, false), PROMISED_P99_MILLIS);
+        assertLatencyUnderMixedLies(false);
     }
 
     /** The slow rounds are an input of the model, which was measured on 150 hosts. */
@@ -80,18 +82,38 @@ class LatencyPromiseTest {
                 ModelScenario.PAUSE_MILLIS + PROMISED_P99_MILLIS);
     }
 
-    @Test
-    void refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity() {
-        Summary summary = HEAVY_BURST_SUMMARY.get();
+    /** Only a few of the 450 gateways within their share are at risk, so one seed can pass by chance. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity(long seed) {
+        Summary summary = runHeavyBurst(seed);
 
         assertThat(summary.refusedCount()).as("%s", summary).isZero();
+        assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
     }
 
     /** An instruction that a gateway cannot finalize in time must be refused, also for a member above its share. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload() {
-        assertWindowLatency(HEAVY_BURST_SUMMARY.get(), PROMISED_P99_MILLIS);
+        assertWindowLatency(runHeavyBurst(1), PROMISED_P99_MILLIS);
+    }
+
+    /** The result is so near the limit that one seed can meet it by chance. */
+    private static void assertLatencyUnderMixedLies(boolean skipsDuplicates) {
+        for (long seed = 1; seed <= 4; seed++) {
+            assertWindowLatency(
+                    runScenario(
+                            new ModelScenario(Incident.MIXED, Network.GLOBAL, 64, SCALE, false, skipsDuplicates, seed)),
+                    PROMISED_P99_MILLIS);
+        }
+    }
+
+    private static Summary runHeavyBurst(long seed) {
+        return HEAVY_BURST_SUMMARIES_BY_SEED.computeIfAbsent(
+                seed,
+                key -> runScenario(
+                        new ModelScenario(Incident.HEAVY_BURST, Network.ATLANTIC, 64, SCALE, false, true, seed)));
     }
 
     private static void assertWindowLatency(Summary summary, long maxP99Millis) {

@@ -21,10 +21,6 @@ record ModelScenario(
         long seed,
         boolean suppliesSequences) {
     static final int ONSET_MILLIS = 25_000;
-
-    /** Until then handshakes cost nothing, so that the gateways' first start ends well before the onset. */
-    static final int FREE_HANDSHAKE_MILLIS = 15_000;
-
     static final int END_MILLIS = ONSET_MILLIS + 40_000;
     static final int PAUSE_MILLIS = 5000;
 

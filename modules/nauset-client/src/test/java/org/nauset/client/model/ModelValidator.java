@@ -161,10 +161,6 @@ final class ModelValidator {
             return;
         }
         connections.add(connection);
-        if (cluster.getMillis() < ModelScenario.FREE_HANDSHAKE_MILLIS) {
-            handshakeHandler.run();
-            return;
-        }
         runWhenAwake(() -> {
             cluster.measurements.handshakeCount++;
             runHandshakeSteps(HANDSHAKE_STEP_COUNT, handshakeHandler);

@@ -50,6 +50,16 @@ public final class CongestionMonitor {
         return nowMillis - confirmedRefusalMillis < 2 * RETRY_DELAY_MILLIS;
     }
 
+    /** Like {@link #isRefused}, for as long as an overloaded validator may take to repeat its refusal. */
+    public boolean wasRefused(long nowMillis) {
+        return nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS;
+    }
+
+    /** True if any validator has recently answered OVERLOADED, which a liar alone can cause. */
+    public boolean hasRefusingLink(long nowMillis) {
+        return pool.countRefusingLinks(nowMillis) > 0;
+    }
+
     public boolean hasBacklogReport(long nowMillis) {
         return timing.hasBacklogReport(nowMillis);
     }
@@ -67,7 +77,7 @@ public final class CongestionMonitor {
     public long recordFlush(long nowMillis) {
         recentFlushes.addCount(1, nowMillis);
         usualFlushes.addCount(1, nowMillis);
-        if (isClusterFull() && nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS) {
+        if (isClusterFull() && wasRefused(nowMillis)) {
             return MAX_FLUSH_INTERVAL_MILLIS;
         }
         double fullness = timing.getFullness();
@@ -86,9 +96,7 @@ public final class CongestionMonitor {
         }
         link.overloadMillis = nowMillis;
         List<Link> links = pool.getLinks();
-        long refusingCount = links.stream()
-                .filter(other -> nowMillis - other.overloadMillis < ClusterTiming.REPORT_VALIDITY_MILLIS)
-                .count();
+        int refusingCount = pool.countRefusingLinks(nowMillis);
         boolean isConfirmedByBlocks = refusingCount >= 2 + links.size() / 5 && isClusterFull();
         if (isConfirmedByBlocks || refusingCount == links.size()) {
             // Passing the envelopes on at once would only collect more refusals.

@@ -154,6 +154,14 @@ final class LinkSelector {
                     && envelope.findCopy(link) == null
                     && link.window.hasRoomForRun(nowMillis));
         }
+        if (runLink == null && !isOrdered && timing.isClusterFull() && pool.countRefusingLinks(nowMillis) == 0) {
+            // Queues of unequal length make honest links suspect, and an envelope that waits here gets no fair share.
+            runLink = pool.findNearest(link -> link.isSuspect()
+                    && !link.isAwaitingStatus()
+                    && isWithinRiskLimit(link, nowMillis)
+                    && envelope.findCopy(link) == null
+                    && link.window.hasRoomForRun(nowMillis));
+        }
         if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);
         } else if (runLink == null

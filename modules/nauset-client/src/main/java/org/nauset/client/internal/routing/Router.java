@@ -236,6 +236,11 @@ public final class Router {
         return envelopes.peekQueued() != null || getWaitedMillis(nowMillis) > CONGESTED_WAIT_MILLIS;
     }
 
+    /** True if every open envelope is at a validator, and none is older than the promised latency. */
+    public boolean isOnTime(long nowMillis) {
+        return envelopes.peekQueued() == null && getWaitedMillis(nowMillis) <= PROMISED_LATENCY_MILLIS;
+    }
+
     public RouterStatistics createStatistics() {
         Link primary = selector.findPrimary();
         return new RouterStatistics(

@@ -38,7 +38,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
     /** 3 s, which covers three retransmissions at a 300 ms round trip. Ticks stop while this process is frozen. */
-    private static final int MAX_SILENT_TICKS = 5;
+    private static final int MIN_SILENCE_TIMEOUT_TICKS = 5;
+    /** TCP sends one window per round trip, and repeats a lost segment after up to three. */
+    private static final int SILENCE_TIMEOUT_ROUND_TRIPS = 3;
     /** One minute. Releases the buffer of a frame that never completes. */
     private static final int MAX_PARTIAL_FRAME_TICKS = 100;
     /** Shorter pauses would cost a wake-up per frame. */
@@ -144,15 +146,22 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    static long computeMaxSilentTicks(long roundTripMillis) {
+        return Math.max(
+                MIN_SILENCE_TIMEOUT_TICKS,
+                SILENCE_TIMEOUT_ROUND_TRIPS * Math.min(roundTripMillis, HANDSHAKE_TIMEOUT.toMillis()) / TICK_MILLIS);
+    }
+
     void handleTick() {
         if (session == null) {
             return;
         }
         tickCount++;
-        if (getChannel().config().isAutoRead() && ++silentTickCount > MAX_SILENT_TICKS) {
+        long maxSilentTicks = computeMaxSilentTicks(roundTripMillis);
+        if (getChannel().config().isAutoRead() && ++silentTickCount > maxSilentTicks) {
             // A reset frees the kernel's send buffer at once.
             getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
-            closeConnection("nothing was received for timeoutMillis=" + MAX_SILENT_TICKS * TICK_MILLIS);
+            closeConnection("nothing was received for timeoutMillis=" + maxSilentTicks * TICK_MILLIS);
         } else if (reader.hasPartialFrame() && ++partialFrameTickCount > MAX_PARTIAL_FRAME_TICKS) {
             closeConnection("a frame was incomplete for timeoutMillis=" + MAX_PARTIAL_FRAME_TICKS * TICK_MILLIS);
         } else if (getChannel().isActive()) {

@@ -195,6 +195,14 @@ class PeerTransportTest {
         }
     }
 
+    /** A proxy cannot show this: its sockets have a short round trip. */
+    @ParameterizedTest
+    @CsvSource({"0, 3000", "300, 3000", "4400, 13200", "3600000, 30000"})
+    void silenceTimeoutCoversThreeRoundTripsWithinItsBounds(long roundTripMillis, long expectedMillis) {
+        assertThat(PeerConnection.computeMaxSilentTicks(roundTripMillis) * PeerConnection.TICK_MILLIS)
+                .isEqualTo(expectedMillis);
+    }
+
     @Test
     void stalledConsumerBoundsTheMemoryOfBothEnds() {
         Node sender = cluster.startNode(0);

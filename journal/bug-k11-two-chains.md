@@ -19,6 +19,7 @@ never rejoin after retention.
 | Not built | Reason |
 |---|---|
 | An accumulator of all headers in each snapshot | The proof for an old height needs hashes that a peer must keep for every block, for ever, also those that it has skipped |
+| Some earlier header digests in each snapshot | One must lie between the first conflict and the own last block, which may be one height of any age. It would also need a new protocol version |
 | Stop serving the old blocks until they are linked | Every validator that rejoins after retention would withhold confirmed history, perhaps its last copy |
 
 **Tests.** `ConflictingChainTest.stopsBeforeInstallingASnapshotThatLacksItsUnits` failed without the check of timestamps.

@@ -26,6 +26,12 @@ them once the cluster has certified nothing for 600 ms, verifies them on the cri
 |---|---|---|
 | Decide nothing while the cluster waits | 5.2 s | Still over 3 s, and lying sources would set the pace of a validator that holds the units |
 | The same whenever it is over five blocks behind | 3.6 s | The same, and every short lag would download its payloads twice |
+| Prefetch beacons two at a time, not up to eleven | 3.1 s; 2.5 to 6.6 s for 24 other times of the stop | Still over 3 s |
+| One at a time | 2.5 s; 2.1 to 3.2 s | It passes the test, and is worse on real processes |
+
+With one at a time, a real validator that ran for 4% of every 200 ms lagged by 54, 48 and 993 blocks, and the fourth block took 4.5 s, 3.5 s and over 60 s. Alternating runs of the unchanged
+code gave 9, 10 and 21 blocks, and 1.6, 1.2 and 2.1 s. The load was 2,000 instructions/s, and the load average about 140. The inference is that each hand-off between threads costs such a
+host a time slice, which the test's model omits.
 
 **What stays open.** Such a validator must still finish its queued tasks, about 2 s of them before each of two downloads, and then sets the pace. It counts among the f.
 No rule can bound the pause for every speed: with little enough CPU a validator is a stopped one, and fewer than q remain.

@@ -12,6 +12,9 @@ connected and disconnected every 10 s, and never signed. When the quorum needed 
 
 `/readyz` blamed only the disk for a validator that had stopped signing. It now names the peer connections too.
 
+The reviewer also saw a pause of 50 s behind a rate limit. In one run with inbound links of 30 kB/s under a load of 100 kB/s, ordering paused for 12.5 s once the quorum needed that
+validator. Its links delivered at their limit throughout, and no connection closed. So the pause is the transfer of its lag, and nothing was changed for it.
+
 **Test.** `PeerTransportTest.connectsOverALinkWithARoundTripOfOverFiveSeconds` failed without the fix. It covers the first two rows. Delaying packets needs privileges, so the
 project tests only the fourth row's formula. A script ran one validator of four in a network namespace behind delaying TUN devices, and then stopped another. With round trips
 of 2.2 s and 4.4 s, three more blocks followed. With 7 s it connected and signed, but only one block followed in 100 s. One run each.

@@ -8,6 +8,9 @@
 
 **Fix.** The search already verifies the gateway's last receipt. If that is a revocation, it throws `RevokedError`.
 
+**After pruning** the search still succeeded, as another tester (a model) showed. It now fails once f + 1 validators report the
+revocation. "reports a pruned revocation only if f + 1 validators claim it" failed before that.
+
 **Also fixed.** The same tester saw by reading that, from epoch 1, the search ignored the address that was passed to `open`. The
 [fix for replaced keys](bug-k29-typescript-replaced-keys.md) had caused that.
 

@@ -18,6 +18,7 @@ import { VerificationError } from "./encoding.js";
 import {
   type Committee,
   type CommitteeMember,
+  computeFaultBound,
   createGenesisCommittee,
   getGenesisMember,
   verifyEpochProof,
@@ -219,6 +220,7 @@ export class ValidatorConnection {
             signal,
           ),
     );
+    const revocationClaims = new Set<ValidatorConnection>();
     const sources = connections.map(async (pendingConnection) => {
       const connection = await pendingConnection;
       const proven = await connection.requestNewestCommittee(committee, signal);
@@ -226,14 +228,17 @@ export class ValidatorConnection {
         newest = proven;
         abort.abort();
       }
-      return connection.createCursorSource(signal);
+      return connection.createCursorSource(signal, revocationClaims);
     });
     try {
       const cursor = await findCursor(sources, signal);
       await Promise.race([Promise.allSettled(sources), sleep(EPOCH_PROOF_TIMEOUT_MILLIS, undefined, { signal })]);
+      if (newest === committee && revocationClaims.size > computeFaultBound(sources.length)) {
+        throw new RefusalError("REVOKED", "over f validators report the revocation, whose receipt is pruned", 0);
+      }
       return newest === committee ? cursor : newest;
     } catch (error) {
-      if (error instanceof RevokedError) {
+      if (error instanceof RevokedError || error instanceof RefusalError) {
         throw error;
       }
       // More than f validators of a replaced committee may be gone.
@@ -277,11 +282,14 @@ export class ValidatorConnection {
     }
   }
 
-  private createCursorSource(signal: AbortSignal): CursorSource {
+  private createCursorSource(signal: AbortSignal, revocationClaims: Set<ValidatorConnection>): CursorSource {
     return {
       requestCursor: async () => {
-        type Reply = { lowestOpenSequence: string; nextOrdinal: string };
+        type Reply = { lowestOpenSequence: string; nextOrdinal: string; isRevoked: boolean };
         const reply = await this.callUnary<Reply>("GetGatewayStatus", {}, DEFAULT_TIMEOUT_MILLIS, signal);
+        if (reply.isRevoked) {
+          revocationClaims.add(this);
+        }
         return { sequence: BigInt(reply.lowestOpenSequence), ordinal: BigInt(reply.nextOrdinal) };
       },
       proveOrdinal: async (ordinal) => {

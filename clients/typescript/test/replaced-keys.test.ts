@@ -125,6 +125,7 @@ interface ServerState {
   /** Without one, receipts are reported as pruned. */
   receiptBatch?: object;
   proofs?: Buffer[];
+  isRevoked?: boolean;
 }
 
 async function startServer(context: TestContext, index: number, state: ServerState): Promise<string> {
@@ -137,7 +138,7 @@ async function startServer(context: TestContext, index: number, state: ServerSta
     },
     GetGatewayStatus(_call: unknown, callback: grpc.sendUnaryData<object>) {
       const [sequence, ordinal] = state.cursors.length > 1 ? state.cursors.shift()! : state.cursors[0]!;
-      callback(null, { lowestOpenSequence: `${sequence}`, nextOrdinal: `${ordinal}` });
+      callback(null, { lowestOpenSequence: `${sequence}`, nextOrdinal: `${ordinal}`, isRevoked: state.isRevoked });
     },
     GetReceipt(_call: unknown, callback: grpc.sendUnaryData<object>) {
       state.receiptBatch ? callback(null, state.receiptBatch) : callback(prunedError);
@@ -172,6 +173,14 @@ test("ignores a false cursor from one validator", async (context) => {
     sequence: 0n,
     ordinal: 0n,
   });
+});
+
+test("reports a pruned revocation only if f + 1 validators claim it", async (context) => {
+  const activeState: ServerState = { cursors: [[3n, 4n]] };
+  const revokedState = { ...activeState, isRevoked: true };
+  await assert.rejects(getCursor(context, { 0: activeState, 2: revokedState, 3: revokedState }), { code: "REVOKED" });
+  const cursor = await getCursor(context, { 0: activeState, 2: activeState, 3: revokedState });
+  assert.deepEqual(cursor, { sequence: 3n, ordinal: 4n });
 });
 
 test("fails if only replaced keys would complete the quorum", async (context) => {

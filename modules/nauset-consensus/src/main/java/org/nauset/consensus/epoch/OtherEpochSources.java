@@ -106,7 +106,8 @@ final class OtherEpochSources {
         List<Integer> memberIndexes = newest.getCommittee().listMemberIndexes();
         return newest.downloadEpochEnd(
                 last.header().height(),
-                peer -> session.findPeerIndex(memberIndexes.get(peer)) < 0 || isCoreWithoutSources());
+                peer -> session.findPeerIndex(memberIndexes.get(peer)) < 0 || isCoreWithoutSources(),
+                newest.getCommittee().isRemoved(context.ownMemberIndex()));
     }
 
     /** With fewer than f + 1 peers ahead, the core downloads only a few blocks per stall, because their claims may be lies. */

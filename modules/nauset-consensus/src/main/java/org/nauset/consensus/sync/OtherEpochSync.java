@@ -68,15 +68,16 @@ public final class OtherEpochSync {
      *
      * @param lastHeight that of the chain's epoch
      * @param isBlockSource false for the peers from which the core downloads the same blocks
+     * @param isRemoved true if the committee has removed this validator, which then gets no snapshot of its epoch
      */
-    public long downloadEpochEnd(long lastHeight, IntPredicate isBlockSource) {
+    public long downloadEpochEnd(long lastHeight, IntPredicate isBlockSource, boolean isRemoved) {
         waitingBlocks.headMap(chain.getCertifiedHeight(), true).clear();
         CertifiedBlock next = waitingBlocks.get(chain.getCertifiedHeight() + 1);
         if (next != null && !context.ports().store().isFull() && chain.offerFetchedBlock(next, /* isRecent= */ false)) {
             return context.getNowMillis();
         }
         if (startPoll() && !snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
-            if (!snapshotDownloads.isRunning(SyncSources.REQUEST_TIMEOUT_MILLIS)) {
+            if (!isRemoved && !snapshotDownloads.isRunning(SyncSources.REQUEST_TIMEOUT_MILLIS)) {
                 requestSnapshot();
             }
             if (next == null) {
@@ -112,8 +113,7 @@ public final class OtherEpochSync {
     /** Every f + 1 attempts include an honest source. */
     private void requestSnapshot() {
         long startHeight = context.cluster().getEpoch().startHeight();
-        // A removed validator gets no snapshot of a later epoch.
-        if (peerHeights.getConfirmedHeight() < startHeight || context.getOwnIndex() < 0) {
+        if (peerHeights.getConfirmedHeight() < startHeight) {
             return;
         }
         if (triedSnapshotSources.cardinality() > getCommittee().getFaultBound()) {

@@ -156,6 +156,28 @@ class EpochBoundaryTest {
         changes.waitForVoters(2, 4, 5);
     }
 
+    @Test
+    void newcomerGetsASnapshotAfterAllButOneGenesisMemberHaveLeft() {
+        startCluster(script -> {
+            script.spareCount = 4;
+            usePruning(script);
+        });
+        changes.completeChange(proposeReplacementOfTwoMembers());
+        changes.waitForVoters(2, 3, 4, 5);
+        cluster.startValidator(6);
+        long startHeight = changes.changeCommittee(
+                        proposal -> proposal.removeMember(2).putMember(changes.consortium.createMember(6)))
+                .startHeight();
+        changes.waitForVoters(3, 4, 5, 6);
+        List.of(0, 1, 2).forEach(cluster::stopValidator);
+        waitForPruningAbove(startHeight);
+
+        cluster.startValidator(7);
+        changes.changeCommittee(proposal -> proposal.putMember(changes.consortium.createMember(7)));
+
+        changes.waitForVoters(3, 4, 5, 6, 7);
+    }
+
     /** No peer supplies a block, so only a snapshot just above the last block ends the epoch at validator 3. */
     @Test
     void validatorThatDecidedBeyondTheLastBlockInstallsItsSnapshot() {

@@ -22,7 +22,7 @@ from a jump of their clocks. Block time then advances, but lags by that duration
 
 **Tests.** In `BlockTimeTest`, these failed without the fix: `clockOfAStoppedValidatorConfirmsNoLaterJump`, `slowValidatorThatDisconnectsAndWrongClockMisdateNoInstruction`,
 `restartBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction` and, from 4.8 s, `validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction`. That one has its case of 4 s again, and
-replaces the expected failure of 4.8 s. `timestampsFollowAMajorityOfClocksThatFallsBehind` guards the limit on drift. Two tests named `outageBeside...` are expected failures.
+replaces the expected failure of 4.8 s. `timestampsFollowAMajorityOfClocksThatFallsBehind` guards the limit on drift. `epochThatStartsAheadOfAllClocksDelaysNoInstruction` failed with the first version, which took the epoch's start for a peer's clock. Two tests named `outageBeside...` are expected failures.
 
 **Cost.** After a restart of all, the time may jump one round later. While block time lags beside a stopped validator, envelopes wait up to 2.1 s longer. A host whose
 monotonic clock drifts can lead by more than 1 s, if the majority creates its units over 500 ms after it.

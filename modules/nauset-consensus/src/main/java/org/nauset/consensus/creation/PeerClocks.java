@@ -58,9 +58,11 @@ final class PeerClocks {
                 context.cluster().getCommittee().getFaultBound() + 1);
     }
 
-    /** Returns the latest time that a majority of the clocks has confirmed. */
+    /** Returns the latest time that a majority of the clocks has confirmed, and at least the epoch's start. */
     long estimateConfirmedMillis() {
-        return selectClockMillis(Sample::agreedOffsetMillis, Long.MIN_VALUE, samples.length / 2 + 1);
+        return Math.max(
+                context.cluster().getEpoch().startTimestampMillis(),
+                selectClockMillis(Sample::agreedOffsetMillis, Long.MIN_VALUE, samples.length / 2 + 1));
     }
 
     /** Returns the latest time that a majority of the clocks may have reached, although some are slow or unknown. */
@@ -81,9 +83,7 @@ final class PeerClocks {
                 .mapToLong(sample -> sample == null ? unknownOffsetMillis : offsetGetter.applyAsLong(sample))
                 .toArray();
         offsetsMillis[context.getOwnIndex()] = ownOffsetMillis;
-        return Math.max(
-                context.cluster().getEpoch().startTimestampMillis(),
-                LongMath.saturatedAdd(OrderingHistory.selectMillisByRank(offsetsMillis, rank), context.getNowMillis()));
+        return LongMath.saturatedAdd(OrderingHistory.selectMillisByRank(offsetsMillis, rank), context.getNowMillis());
     }
 
     private void updateSample(int creator) {

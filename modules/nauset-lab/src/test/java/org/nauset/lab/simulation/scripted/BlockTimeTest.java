@@ -231,6 +231,21 @@ class BlockTimeTest {
         assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
     }
 
+    @Test
+    void epochThatStartsAheadOfAllClocksDelaysNoInstruction() {
+        startNewestVersion(4);
+        cluster.listRunningIndexes()
+                .forEach(index -> cluster.getValidator(index).setWallOffsetMillis(-YEAR_MILLIS));
+        cluster.runFor(5000);
+        cluster.restartAllValidators();
+        cluster.runFor(5000);
+
+        submitInstruction();
+        cluster.runFor(500);
+
+        assertThat(cluster.getStatus(0).nextPosition()).isOne();
+    }
+
     /** To the other validators, this is a drift of both their wall clocks and their monotonic clocks. */
     @Test
     void timestampsFollowAMajorityOfClocksThatFallsBehind() {

@@ -35,6 +35,12 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         EXAGGERATING,
         /** Has none of the entries. */
         LAGGING,
+        /** Answers status calls after 3 s, and orders nothing. */
+        SATURATED,
+        /** Closes each new connection after 10 s in its queue of handshakes. */
+        HANDSHAKE_QUEUE_FULL,
+        /** Serves everything, except that a connection's status calls after the first time out. */
+        STATUS_QUEUE_FULL,
         /** Reports its entries, and streams none. */
         WITHHOLDING,
         PRUNED
@@ -102,6 +108,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         private final Listener listener;
         private final GatewayConnection countedConnection;
         private int streamCount;
+        private int statusCount;
         private boolean isClosed;
 
         Connection(int validatorIndex, Listener listener, GatewayConnection countedConnection) {
@@ -112,6 +119,17 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
         @Override
         public void requestStatus() {
+            if (getFault() == Fault.HANDSHAKE_QUEUE_FULL) {
+                scheduleReply(
+                        10_000,
+                        () -> listener.handleFailure(new ClientException(ErrorCode.UNAVAILABLE, "test")),
+                        listener::handleFailure);
+                return;
+            }
+            if (statusCount++ > 0 && getFault() == Fault.STATUS_QUEUE_FULL) {
+                scheduleReply(STATUS_TIMEOUT_MILLIS, () -> listener.handleStatus(null), listener::handleFailure);
+                return;
+            }
             long lowestOpenSequence = 0;
             while (findReceipt(lowestOpenSequence).isPresent()) {
                 lowestOpenSequence++;
@@ -126,7 +144,10 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                             .setNextOrdinal(receipts.size() + excess)
                             .build();
             };
-            scheduleReply(1, () -> listener.handleStatus(status), listener::handleFailure);
+            scheduleReply(
+                    getFault() == Fault.SATURATED ? 3000 : 1,
+                    () -> listener.handleStatus(status),
+                    listener::handleFailure);
             if (connectionNumber < firstLiveConnection) {
                 scheduleTask(STATUS_TIMEOUT_MILLIS, () -> {
                     if (!isClosed) {
@@ -155,6 +176,9 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         @Override
         public void sendEnvelopes(List<Envelope> envelopes) {
             envelopes.forEach(envelope -> sentSequences.add(envelope.getFirstSequence()));
+            if (getFault() == Fault.SATURATED) {
+                return;
+            }
             scheduleReply(
                     1,
                     () -> envelopes.forEach(envelope -> addEntry(

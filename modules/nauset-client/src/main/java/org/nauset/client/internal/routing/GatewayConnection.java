@@ -11,8 +11,12 @@ import org.nauset.protocol.grpc.SubmitResponse;
 
 /** A gateway's connection to one validator. It reports only receipts that are verified and belong to the gateway. */
 public interface GatewayConnection {
-    /** Includes the handshake. Abandoning one that waits in a validator's queue would only add another. */
     long STATUS_TIMEOUT_MILLIS = 15_000;
+    /**
+     * For the handshake with the first status call. Abandoning one that waits in a validator's queue would only add another, so this
+     * exceeds the 30 s after which a running validator closes it.
+     */
+    long HANDSHAKE_TIMEOUT_MILLIS = 35_000;
 
     /** Never called after {@link #close}. */
     interface Listener {

@@ -52,6 +52,8 @@ final class Link {
 
     /** The resends and slow refusals since the validator last included a copy that was not resent. */
     int delayCount;
+    /** When a Submit response or a receipt last showed that the connection works. */
+    long inputMillis = ClusterTiming.DISTANT_PAST;
     /** When the validator last refused an envelope as OVERLOADED. */
     long overloadMillis = ClusterTiming.DISTANT_PAST;
     /** True from sending a trial envelope until the link holds no copy. */
@@ -155,8 +157,13 @@ final class Link {
         }
     }
 
+    /** How long an open status call has waited without any other input, or 0. */
+    long computeSilenceMillis(long nowMillis) {
+        return isAwaitingStatus ? nowMillis - Math.max(statusRequestMillis, inputMillis) : 0;
+    }
+
     boolean hasStatusTimedOut(long nowMillis) {
-        return nowMillis - statusRequestMillis >= GatewayConnection.STATUS_TIMEOUT_MILLIS * 9 / 10;
+        return computeSilenceMillis(nowMillis) >= GatewayConnection.STATUS_TIMEOUT_MILLIS * 9 / 10;
     }
 
     /** The first status call leaves only now. */

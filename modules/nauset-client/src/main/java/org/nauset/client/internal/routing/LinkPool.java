@@ -57,6 +57,13 @@ final class LinkPool {
     private static final long MIN_REPLACEMENT_MILLIS = 2000;
 
     private static final long MAX_REPLACEMENT_MILLIS = 16_000;
+    /** With a third of the validators faulty, this many random ones all are for one gateway in 700. More late links mean a slow cluster. */
+    private static final int FAST_REPLACEMENT_COUNT = 6;
+
+    private static final long MAX_SLOW_REPLACEMENT_MILLIS = 30_000;
+    /** A validator that closes a handshake of this age had no CPU time for it. It exceeds the timeout of a TCP connect. */
+    private static final long QUEUED_HANDSHAKE_MILLIS = 8000;
+
     private static final long MIN_PENALTY_MILLIS = 12_000;
     private static final long MAX_PENALTY_MILLIS = 300_000;
     private static final long MIN_POLL_INTERVAL_MILLIS = 5000;
@@ -101,6 +108,11 @@ final class LinkPool {
     private int orderIndex;
     private int connectFailureCount;
     private int homeFailureCount;
+
+    /** Since envelopes were last on time. */
+    private int replacementCount;
+    /** The handshakes that validators have closed in their queues, since the gateway last had a link. */
+    private int expiredHandshakeCount;
 
     private int measurementIndex;
     private long nextPollMillis = ClusterTiming.DISTANT_PAST;
@@ -201,6 +213,10 @@ final class LinkPool {
 
     void recordStatus(Link link, long nowMillis) {
         link.recordStatus(nowMillis);
+        if (expiredHandshakeCount > 0) {
+            expiredHandshakeCount = 0;
+            nextConnectMillis = Math.min(nextConnectMillis, nowMillis);
+        }
         links.sort(Comparator.comparingLong(Link::getRank));
         if (link.getState() == Link.State.CONNECTING) {
             link.transitionTo(Link.State.READY, nowMillis);
@@ -262,7 +278,24 @@ final class LinkPool {
         if (link.validatorIndex == homeIndex) {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);
         }
+        if (isExpiredHandshake(link, nowMillis)) {
+            // The queues must shrink until a handshake fits into the validators' timeout.
+            nextConnectMillis = nowMillis + drawReplacementDelay(expiredHandshakeCount++);
+            nextHomeMillis = Math.max(nextHomeMillis, nextConnectMillis);
+        }
         closeLink(link, nowMillis);
+    }
+
+    /** A frozen validator closes nothing, so the gateway's own timeout does not count. */
+    private boolean isExpiredHandshake(Link link, long nowMillis) {
+        long ageMillis = nowMillis - link.getStateMillis();
+        return !hasEstablishedLink()
+                && ageMillis >= QUEUED_HANDSHAKE_MILLIS
+                && ageMillis < GatewayConnection.HANDSHAKE_TIMEOUT_MILLIS * 9 / 10;
+    }
+
+    private boolean hasEstablishedLink() {
+        return findNearest(link -> link.getState() != Link.State.CONNECTING) != null;
     }
 
     /**
@@ -289,6 +322,10 @@ final class LinkPool {
                         + Math.max(openUnitCount, instructionsPerSecond / INSTRUCTIONS_PER_SECOND_PER_LINK));
         boolean isBusy = instructionsPerSecond >= INSTRUCTIONS_PER_SECOND_PER_LINK;
 
+        if (demand == Demand.NONE && replacementCount > 0) {
+            replacementCount = 0;
+            nextReplacementMillis = Math.min(nextReplacementMillis, nowMillis + MIN_REPLACEMENT_MILLIS);
+        }
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
         }
@@ -302,7 +339,7 @@ final class LinkPool {
             boolean canWait = demand == Demand.POSTPONED
                     || (demand == Demand.DEFERRED && links.size() >= MAX_REFUSING_COUNT)
                     || computeHandshakeAllowance(nowMillis) <= 0;
-            if (isBusy || !canWait) {
+            if (expiredHandshakeCount == 0 ? isBusy || !canWait : !canWait && nowMillis >= nextConnectMillis) {
                 changeOneLink(targetCount, isBusy, nowMillis);
             }
         }
@@ -341,9 +378,12 @@ final class LinkPool {
         } else if (demand == Demand.REPLACEMENT
                 && nowMillis >= nextReplacementMillis
                 && computeHandshakeAllowance(nowMillis) > 0) {
-            nextReplacementMillis = nowMillis + drawReplacementDelay(0);
+            int doublingCount = Math.max(0, ++replacementCount - FAST_REPLACEMENT_COUNT);
+            nextReplacementMillis = nowMillis
+                    + Backoff.drawDelay(
+                            MIN_REPLACEMENT_MILLIS, doublingCount, MAX_SLOW_REPLACEMENT_MILLIS, ports.getRandom());
             if (!openNextLink(nowMillis)) {
-                reconnectSilentLink(nowMillis);
+                reconnectSilentLink(HANDSHAKE_HEDGE_MILLIS << Math.min(doublingCount, 4), nowMillis);
             } else if (links.size() > targetCount) {
                 links.stream()
                         .filter(link -> link.validatorIndex != homeIndex && link.getState() != Link.State.CONNECTING)
@@ -358,6 +398,9 @@ final class LinkPool {
 
     /** Cold validators finish few handshakes per second, so those go first to the gateways with the most envelopes. */
     private int computeHandshakeAllowance(long nowMillis) {
+        if (expiredHandshakeCount > 0) {
+            return 1 - countConnecting(QUEUED_HANDSHAKE_MILLIS * 3 / 2, nowMillis);
+        }
         long hedgeMillis = maxHandshakeCount > 1 ? BACKLOG_HANDSHAKE_HEDGE_MILLIS : HANDSHAKE_HEDGE_MILLIS;
         int attemptCount = Math.max(1, countConnecting(Long.MAX_VALUE, nowMillis) / maxHandshakeCount);
         int doublingCount = (int) Math.min(BASE_LINK_COUNT, findSilenceMillis(nowMillis) / SILENCE_HEDGE_MILLIS);
@@ -371,7 +414,7 @@ final class LinkPool {
      * connections before, whereas frozen ones stay silent.
      */
     private long findSilenceMillis(long nowMillis) {
-        if (indicatesOutage() || findNearest(link -> link.getState() != Link.State.CONNECTING) != null) {
+        if (indicatesOutage() || expiredHandshakeCount > 0 || hasEstablishedLink()) {
             return -1;
         }
         return links.stream()
@@ -422,11 +465,10 @@ final class LinkPool {
     }
 
     /** A connection can stop forwarding without a reset, as after a firewall's failover. */
-    private void reconnectSilentLink(long nowMillis) {
+    private void reconnectSilentLink(long minSilenceMillis, long nowMillis) {
         links.stream()
                 .filter(link -> link.getState() != Link.State.CONNECTING
-                        && link.isAwaitingStatus()
-                        && nowMillis - link.getStatusRequestMillis() >= HANDSHAKE_HEDGE_MILLIS)
+                        && link.computeSilenceMillis(nowMillis) >= minSilenceMillis)
                 .min(Comparator.comparingLong(Link::getStatusRequestMillis))
                 .ifPresent(link -> {
                     closeLink(link, nowMillis);

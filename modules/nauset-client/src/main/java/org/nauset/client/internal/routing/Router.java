@@ -449,6 +449,7 @@ public final class Router {
         @Override
         public void handleResponse(SubmitResponse response) {
             long nowMillis = ports.getMillis();
+            link.inputMillis = nowMillis;
             boolean isOverloaded = false;
             for (EnvelopeResult result : response.getResultsList()) {
                 EnvelopeCopy copy = result.hasError() ? envelopes.rejectCopy(link, result) : null;
@@ -476,6 +477,7 @@ public final class Router {
 
         @Override
         public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
+            link.inputMillis = ports.getMillis();
             sources.recordDelivery(link, endOrdinal);
             if (endOrdinal > sources.getNextOrdinal()) {
                 closeRetentionSearch();

@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.ssl.SslHandler;
+import org.nauset.client.internal.routing.GatewayConnection;
 
 /** Between TLS and gRPC, bounds the memory that a validator's HTTP/2 frames can hold beyond the flow-control window. */
 final class FrameGuard {
@@ -31,7 +32,17 @@ final class FrameGuard {
     }
 
     /** gRPC adds its TLS handler once the channel, or its proxy, has connected. */
-    private static final class Installer extends ChannelInboundHandlerAdapter {
+    private static final class Installer extends ChannelDuplexHandler {
+        /** gRPC has no setting for this timeout, which the TLS handler starts just after its first flush. */
+        @Override
+        public void flush(ChannelHandlerContext context) {
+            SslHandler tls = context.pipeline().get(SslHandler.class);
+            if (tls != null) {
+                tls.setHandshakeTimeoutMillis(GatewayConnection.HANDSHAKE_TIMEOUT_MILLIS);
+            }
+            context.flush();
+        }
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             ChannelHandlerContext tlsContext = context.pipeline().context(SslHandler.class);

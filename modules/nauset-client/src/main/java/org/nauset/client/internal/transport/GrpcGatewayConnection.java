@@ -48,6 +48,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
     private static final int MIN_RESPONSE_BYTES = 256;
 
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(STATUS_TIMEOUT_MILLIS);
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofMillis(HANDSHAKE_TIMEOUT_MILLIS);
 
     /** Covers a handshake between continents and a read from an archive. */
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
@@ -91,7 +92,7 @@ final class GrpcGatewayConnection implements GatewayConnection {
                 .callUnaryWithoutDelay(
                         NausetGrpc.getGetGatewayStatusMethod(),
                         GetGatewayStatusRequest.getDefaultInstance(),
-                        STATUS_TIMEOUT)
+                        connection.isConnected() ? STATUS_TIMEOUT : HANDSHAKE_TIMEOUT)
                 .whenCompleteAsync(createCallback(listener::handleStatus, this::handleStatusError), eventLoop);
     }
 

@@ -184,7 +184,7 @@ class GatewayRoutingTest {
         Summary summary = ModelCluster.runScenario(createScenario(Incident.CENSOR_ALL_LINKS, Network.ATLANTIC));
 
         assertThat(summary.unfinishedCount()).isZero();
-        assertLatency(summary, 8000, 1500);
+        assertLatency(summary, 3000, 1500);
     }
 
     @Test

@@ -23,7 +23,6 @@ class LatencyPromiseTest {
     private static final Map<Long, Summary> HEAVY_BURST_SUMMARIES_BY_SEED = new HashMap<>();
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseWhenAllLinksCensor() {
         Summary summary = runScenario(Incident.CENSOR_ALL_LINKS);
 

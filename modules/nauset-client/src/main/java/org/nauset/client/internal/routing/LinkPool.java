@@ -168,7 +168,17 @@ final class LinkPool {
         nextHomeMillis = homeIndex < 0 || findLink(homeIndex) != null ? Long.MAX_VALUE : ClusterTiming.DISTANT_PAST;
         validatorOrder = Ints.toArray(directory.listValidators(
                 memberIndex, new Random(ports.getRandom().nextLong())));
+        interleavePreferred();
         orderIndex = 0;
+    }
+
+    /** The preferred validators may all be faulty, so two random ones follow each but the first. */
+    private void interleavePreferred() {
+        int randomIndex = preferred.size();
+        for (int index = 2; index < randomIndex && randomIndex + 2 <= validatorOrder.length; index += 3) {
+            Ints.rotate(validatorOrder, 2, index, randomIndex + 2);
+            randomIndex += 2;
+        }
     }
 
     private @Nullable Link findLink(int validatorIndex) {
@@ -319,6 +329,7 @@ final class LinkPool {
         long targetCount = Math.min(
                 validatorOrder.length,
                 Math.min(2L * directory.getCommittee().getFaultBound() + 1, BASE_LINK_COUNT)
+                        + Math.min(BASE_LINK_COUNT, Math.max(0, preferred.size() - 1))
                         + Math.max(openUnitCount, instructionsPerSecond / INSTRUCTIONS_PER_SECOND_PER_LINK));
         boolean isBusy = instructionsPerSecond >= INSTRUCTIONS_PER_SECOND_PER_LINK;
 
@@ -360,10 +371,6 @@ final class LinkPool {
     }
 
     private void meetDemand(Demand demand, long targetCount, long nowMillis) {
-        if (demand == Demand.REPLACEMENT && orderIndex < preferred.size()) {
-            // The preferred validators may all be faulty, and trying each takes a timeout.
-            orderIndex = preferred.size() % validatorOrder.length;
-        }
         int missingCount = computeHandshakeAllowance(nowMillis);
         if (demand != Demand.CAPACITY) {
             missingCount = countLinks(link -> link.window.isRefusing()) >= MAX_REFUSING_COUNT * maxHandshakeCount

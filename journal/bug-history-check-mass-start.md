@@ -19,4 +19,15 @@ second resend now uses two links, as an unordered gateway's does. Eight seeds th
 `LatencyPromiseTest.refusesNoMemberWithinItsShareWhenTheLoadJumpsToThreeTimesTheCapacity`, without any fix, so another seed may fail it.
 
 **Still open.** When cold validators start at the same moment, the p99 from their first quorum is 3,950 to 4,360 ms in four seeds, against 2,880 to 3,450 ms with supplied
-numbers and a limit of 3,500. The difference is about one ordering by cold validators. `startsAColdClusterWhoseGatewaysAssignNumbers` is expected to fail.
+numbers and a limit of 3,500. The difference is about one ordering by cold validators. `startsAColdClusterWhoseGatewaysAssignNumbers` is expected to fail. It passed on `cbb17fb`, so this is a cost of the fix of K4.
+
+**Failed attempts** at that case. Most late instructions belong to gateways whose first handshake ends 2 to 3 s after the quorum; the proof and the receipt then take 1.1 s each. None reached the limit in all of four seeds, and none was kept.
+
+| Change | p99 in ms |
+|---|---|
+| A held instruction counts eightfold for the number of handshakes | 3,710 to 4,040 |
+| The same, and every link is asked for a proof as soon as its TLS handshake ends | 3,630 to 3,850 |
+| That, with shorter or longer delays between connection attempts | 3,540 to 4,060 |
+| That, with nonces in one of two units, or one of four under a backlog | 3,500 to 3,990 |
+
+Signing while the proof is pending cannot work: a liar can order the envelope before the nonce, and its receipt then cannot be told from an earlier process's.

@@ -35,6 +35,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         EXAGGERATING,
         /** Has none of the entries. */
         LAGGING,
+        /** Answers status calls and accepts everything, but reaches no peer. */
+        CUT_OFF,
         /** Answers status calls after 3 s, and orders nothing. */
         SATURATED,
         /** Closes each new connection after 10 s in its queue of handshakes. */
@@ -166,7 +168,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                         switch (getFault()) {
                             case STALE, EXAGGERATING ->
                                 errorHandler.accept(new ClientException(ErrorCode.UNAVAILABLE, "test"));
-                            case DENYING, LAGGING -> {}
+                            case DENYING, LAGGING, CUT_OFF -> {}
                             default -> heightHandler.accept((long) receipts.size());
                         }
                     },
@@ -176,7 +178,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         @Override
         public void sendEnvelopes(List<Envelope> envelopes) {
             envelopes.forEach(envelope -> sentSequences.add(envelope.getFirstSequence()));
-            if (getFault() == Fault.SATURATED) {
+            if (getFault() == Fault.SATURATED || getFault() == Fault.CUT_OFF) {
                 return;
             }
             scheduleReply(
@@ -224,7 +226,9 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
             scheduleReply(
                     STREAM_DELAY_MILLIS,
                     () -> {
-                        if (streamNumber != streamCount || getFault() == Fault.WITHHOLDING) {
+                        if (streamNumber != streamCount
+                                || getFault() == Fault.WITHHOLDING
+                                || getFault() == Fault.CUT_OFF) {
                             return;
                         }
                         if (getFault() == Fault.PRUNED && fromOrdinal == 0) {

@@ -158,12 +158,18 @@ class GatewayRoutingTest {
     /** In this and the next three tests, each of 9,000 starting gateways needs a freshness proof. */
     @Test
     void restartsAllGatewaysThatAssignNumbers() {
-        assertLatency(runScenario(createScenario(Incident.GATEWAY_RESTART, Network.ATLANTIC)), 1000, 650);
+        Summary summary = runScenario(createScenario(Incident.GATEWAY_RESTART, Network.ATLANTIC));
+
+        assertLatency(summary, 1000, 650);
+        assertThat(summary.duplicatePercent()).isLessThanOrEqualTo(5);
     }
 
     @Test
     void restartsAllDistantGatewaysThatAssignNumbers() {
-        assertLatency(runScenario(createScenario(Incident.GATEWAY_RESTART, Network.GLOBAL)), 2000, 1300);
+        Summary summary = runScenario(createScenario(Incident.GATEWAY_RESTART, Network.GLOBAL));
+
+        assertLatency(summary, 2000, 1300);
+        assertThat(summary.duplicatePercent()).isLessThanOrEqualTo(5);
     }
 
     @Test

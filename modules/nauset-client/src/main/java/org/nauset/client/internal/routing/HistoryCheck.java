@@ -21,6 +21,7 @@ final class HistoryCheck {
     private final GatewayPorts ports;
     private final LinkPool pool;
     private final LinkSelector selector;
+    private final OpenEnvelopes envelopes;
     private final ClusterTiming timing;
     private final Runnable eventHandler;
     private final long startMillis;
@@ -39,10 +40,16 @@ final class HistoryCheck {
     private @Nullable ClientException lastError;
 
     HistoryCheck(
-            GatewayPorts ports, LinkPool pool, LinkSelector selector, ClusterTiming timing, Runnable eventHandler) {
+            GatewayPorts ports,
+            LinkPool pool,
+            LinkSelector selector,
+            OpenEnvelopes envelopes,
+            ClusterTiming timing,
+            Runnable eventHandler) {
         this.ports = ports;
         this.pool = pool;
         this.selector = selector;
+        this.envelopes = envelopes;
         this.timing = timing;
         this.eventHandler = eventHandler;
         startMillis = ports.getMillis();
@@ -129,6 +136,9 @@ final class HistoryCheck {
             }
             if (link.isReady()) {
                 selector.offerPrimary(link, nowMillis);
+            }
+            if (link.equals(selector.findPrimary()) && pool.findNearest(other -> other.isProofLate) != null) {
+                pool.getLinks().stream().filter(other -> !other.equals(link)).forEach(envelopes::replaceCopies);
             }
             endCheck(height);
         }

@@ -46,6 +46,8 @@ final class LinkPool {
     private static final long SILENCE_HEDGE_MILLIS = 700;
 
     private static final long SILENCE_STEP_MILLIS = 100;
+    /** A new gateway's first timeout is half of the promised latency, so it cannot try further links one by one. */
+    private static final int FIRST_FAILOVER_LINK_COUNT = 3;
 
     /** From this many open envelopes a gateway may have two recent handshakes, and one more for each factor of four. */
     private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 256;
@@ -113,6 +115,10 @@ final class LinkPool {
     private int replacementCount;
     /** The handshakes that validators have closed in their queues, since the gateway last had a link. */
     private int expiredHandshakeCount;
+
+    private boolean hasHadInclusion;
+    /** Whether the last link became ready too quickly for validators that are cold or saturated. */
+    private boolean wasHandshakeFast;
 
     private int measurementIndex;
     private long nextPollMillis = ClusterTiming.DISTANT_PAST;
@@ -229,12 +235,14 @@ final class LinkPool {
         }
         links.sort(Comparator.comparingLong(Link::getRank));
         if (link.getState() == Link.State.CONNECTING) {
+            wasHandshakeFast = nowMillis - link.getStateMillis() < BACKLOG_HANDSHAKE_HEDGE_MILLIS;
             link.transitionTo(Link.State.READY, nowMillis);
         }
     }
 
     /** Only an inclusion ends the backoff, because a validator may accept connections and then end them. */
     void recordInclusion(Link link) {
+        hasHadInclusion = true;
         connectFailureCount = 0;
 
         if (link.validatorIndex == homeIndex) {
@@ -377,6 +385,9 @@ final class LinkPool {
                     ? 0
                     : Math.min(missingCount, Math.min(2, maxHandshakeCount) - countLinks(LinkPool::isUsable));
         }
+        if (demand == Demand.FAILOVER && needsFirstFailover()) {
+            missingCount = FIRST_FAILOVER_LINK_COUNT;
+        }
         if (missingCount > 0 && links.size() < targetCount) {
             for (; missingCount > 0 && links.size() < targetCount; missingCount--) {
                 openNextLink(nowMillis);
@@ -401,6 +412,15 @@ final class LinkPool {
                         });
             }
         }
+    }
+
+    /** Whether every link of a gateway without a receipt is late, although validators have time for handshakes. */
+    private boolean needsFirstFailover() {
+        return !hasHadInclusion
+                && wasHandshakeFast
+                && !indicatesOutage()
+                && !links.isEmpty()
+                && links.stream().allMatch(link -> link.isSuspect() || link.isProofLate);
     }
 
     /** Cold validators finish few handshakes per second, so those go first to the gateways with the most envelopes. */

@@ -124,6 +124,13 @@ final class OpenEnvelopes {
         endFlight(copy, EnvelopeCopy.State.REPLACED);
     }
 
+    /** Replaces every copy that is in flight on link. */
+    void replaceCopies(Link link) {
+        for (EnvelopeCopy copy = link.findOldestCopy(); copy != null; copy = link.findOldestCopy()) {
+            replaceCopy(copy);
+        }
+    }
+
     /** Returns the copy that result rejects, or null unless it was in flight on link. */
     @Nullable
     EnvelopeCopy rejectCopy(Link link, EnvelopeResult result) {

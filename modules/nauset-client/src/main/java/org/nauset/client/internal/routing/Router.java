@@ -176,7 +176,7 @@ public final class Router {
     /** Starts a {@link HistoryCheck} with the next step, unless there has been one. */
     public void startHistoryCheck() {
         if (historyCheck == null) {
-            historyCheck = new HistoryCheck(ports, pool, selector, timing, listener::handleEvent);
+            historyCheck = new HistoryCheck(ports, pool, selector, envelopes, timing, listener::handleEvent);
         }
     }
 
@@ -396,9 +396,7 @@ public final class Router {
     private void handleClosedLink(Link link) {
         selector.leaveLink(link);
         sources.removeLink(link);
-        for (EnvelopeCopy copy = link.findOldestCopy(); copy != null; copy = link.findOldestCopy()) {
-            envelopes.replaceCopy(copy);
-        }
+        envelopes.replaceCopies(link);
     }
 
     private final class LinkListener implements GatewayConnection.Listener {

@@ -2,10 +2,14 @@ package org.nauset.client.internal.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
@@ -34,6 +38,38 @@ class SilentLinkTest {
         }
 
         assertThat(submission.outcome()).isDone();
+    }
+
+    /** The limit leaves 0.5 s of the promised 3 s for the two orderings, which take no time here. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, 1",
+        "false, true, 1",
+        "true, true, 1",
+        "false, false, 3",
+        "false, true, 3",
+        "true, false, 3",
+        "true, true, 3"
+    })
+    void getsReceiptsInTimeAlthoughItsFirstValidatorsAreCutOff(boolean isOrdered, boolean resumes, int cutOffCount) {
+        gateway.close();
+        Gateway restarted = Gateway.open(
+                ports,
+                GatewaySettings.DEFAULTS.withOrdered(isOrdered),
+                resumes ? new GatewayStart(0, 1, Map.of(0L, Bytes.EMPTY), Set.of()) : GatewayStart.FIRST_USE,
+                receipt -> {});
+        List<Submission> submissions = new ArrayList<>(restarted.getResumedSubmissions());
+        submissions.add(restarted.submit(Bytes.EMPTY));
+
+        for (long endMillis = 1; endMillis <= 2500; endMillis++) {
+            ports.listDialedValidators().stream()
+                    .distinct()
+                    .limit(cutOffCount)
+                    .forEach(index -> ports.setFault(Fault.CUT_OFF, index, index + 1));
+            ports.runUntil(endMillis);
+        }
+
+        assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
     }
 
     @Test

@@ -1,0 +1,14 @@
+# A new gateway needed 3.2 to 4.0 s while its validator was cut off from its peers
+
+**Found by.** An independent tester (a model) of a record of clients' requests.
+
+**Symptom.** On idle cores, 4 to 10 of 24 gateways took over 3 s if they opened within 6 s of the cut.
+
+**Cause.** Such a validator still answers and accepts. A new gateway's first timeout is 1.5 s, and it then opened one link, so a second timeout passed 3 s. An ordered gateway resent
+its resumed payment to the same validator before that link was ready, and waited for it again.
+
+**Fix.** A gateway without a receipt whose links are all late opens three at once, if its last handshake took under 0.5 s. When another link proves a new block, all envelopes move to it.
+
+**Test.** `SilentLinkTest.getsReceiptsInTimeAlthoughItsFirstValidatorsAreCutOff`; five of its seven cases failed without the fix.
+
+**Cost.** Two more handshakes for a gateway that starts during a pause, and one more copy of its resumed payments.

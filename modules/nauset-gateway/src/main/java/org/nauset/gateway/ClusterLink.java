@@ -28,31 +28,22 @@ import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A session's use of the cluster: it discovers where the key's history ends, sends committed rows and queues the receipts.
+ * A session's use of the cluster: it sends committed rows and queues the receipts.
  * Only the journal's thread calls it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback records the failure of its future.
 final class ClusterLink implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLink.class);
-    private static final long DISCOVERY_RETRY_MILLIS = 250;
     /** Only the replay of a long history can exceed it. The next session then continues where the journal ends. */
     private static final int MAX_QUEUED_RECEIPT_COUNT = 262_144;
-    /** It ends at the revocation's receipt, whatever that ordinal is. */
-    private static final GatewayStart REVOKED_HISTORY =
-            new GatewayStart(ByteReader.MAX_COUNTER - 1, 0, Map.of(), Set.of());
 
     private final SessionContext context;
     private final JournalCounters counters;
     private final PendingTable table;
     private final Runnable wakeUpHandler;
-    private final Thread discoveryThread = new Thread(this::discoverHistory, "nauset-journal-discovery");
     private final BlockingQueue<Receipt> receipts = new LinkedBlockingQueue<>(MAX_QUEUED_RECEIPT_COUNT);
     /** By sequence number, the rows that wait for the reservation or for the gateway's in-flight limit. */
     private final NavigableMap<Long, PendingKey> unsentInstructions = new TreeMap<>();
@@ -68,9 +59,7 @@ final class ClusterLink implements AutoCloseable {
     /** A number leaves with its receipt, whether the receipt stream or a lookup delivers that. */
     private final Set<Long> openFenceSequences = ConcurrentHashMap.newKeySet();
 
-    private volatile @Nullable GatewayStart history;
     private volatile @Nullable RuntimeException failure;
-    private volatile @Nullable String discoveryError;
     private @Nullable Gateway gateway;
     private long sentFenceEndSequence;
 
@@ -82,31 +71,6 @@ final class ClusterLink implements AutoCloseable {
         inheritedFenceEndSequence = counters.fenceEndSequence;
         fenceStartSequence = counters.nextSequence;
         sentFenceEndSequence = fenceStartSequence;
-    }
-
-    void startDiscovery() {
-        discoveryThread.setDaemon(true);
-        discoveryThread.start();
-    }
-
-    /** The end of the key's history according to a quorum, or null until one has answered. Throws the discovery's failure. */
-    @Nullable
-    GatewayStart getHistory() {
-        RuntimeException discoveryFailure = history == null ? failure : null;
-        if (discoveryFailure != null) {
-            throw discoveryFailure;
-        }
-        return history;
-    }
-
-    boolean isKeyRevoked() {
-        return REVOKED_HISTORY.equals(history);
-    }
-
-    /** Why the last attempt of the discovery failed. */
-    @Nullable
-    String getDiscoveryError() {
-        return discoveryError;
     }
 
     @Nullable
@@ -188,40 +152,9 @@ final class ClusterLink implements AutoCloseable {
 
     @Override
     public void close() {
-        discoveryThread.interrupt();
         if (gateway != null) {
             gateway.close();
         }
-    }
-
-    private void discoverHistory() {
-        try {
-            while (!tryDiscovery()) {
-                Thread.sleep(DISCOVERY_RETRY_MILLIS);
-            }
-            wakeUpHandler.run();
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-        } catch (RuntimeException exception) {
-            recordFailure(exception);
-        }
-    }
-
-    private boolean tryDiscovery() {
-        try {
-            history = GatewayStart.discover(
-                    context.client(), context.credentials(), context.limits().discoveryTimeout());
-        } catch (ClientException error) {
-            if (error.getCode() == ErrorCode.REVOKED) {
-                history = REVOKED_HISTORY;
-            } else if (error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED) {
-                throw error;
-            } else if (!Thread.currentThread().isInterrupted()) {
-                discoveryError = error.getMessage();
-                LOGGER.warn("Asking again where the key's history ends: {}", error.getMessage());
-            }
-        }
-        return history != null;
     }
 
     /** Unlike a later submission or cancellation, a resumed one needs no lookup of an earlier receipt. */
@@ -240,8 +173,8 @@ final class ClusterLink implements AutoCloseable {
             sentFenceEndSequence = getWindowEndSequence();
         }
         // The revocation of a key that was never enrolled has the ordinal that an enrolment would have.
-        boolean mayLackEnrolment =
-                knownHistory.equals(REVOKED_HISTORY) && counters.nextOrdinal == context.getFirstOrdinal();
+        boolean mayLackEnrolment = knownHistory.equals(HistoryDiscovery.REVOKED_HISTORY)
+                && counters.nextOrdinal == context.getFirstOrdinal();
         GatewayStart start = new GatewayStart(
                 mayLackEnrolment ? 0 : counters.nextOrdinal,
                 Math.max(sentFenceEndSequence, knownHistory.nextSequence()),
@@ -325,7 +258,7 @@ final class ClusterLink implements AutoCloseable {
 
     /** The numbers of the range that may be open and have no pending row. */
     private List<Long> listFenceSequences(GatewayStart knownHistory, long firstSequence, long endSequence) {
-        if (knownHistory.equals(REVOKED_HISTORY)) {
+        if (knownHistory.equals(HistoryDiscovery.REVOKED_HISTORY)) {
             // A revoked key orders nothing, but one late envelope makes the gateway ask other validators for its
             // receipts.
             return firstSequence == sentFenceEndSequence && firstSequence < endSequence
@@ -365,7 +298,9 @@ final class ClusterLink implements AutoCloseable {
     /** Callers need not wait for the receipt's commit, because after a crash the cluster delivers the same receipt again. */
     private void watchOutcome(PendingKey pending, Submission submission) {
         watchSubmission(submission, receipt -> {
-            if (submission.sequence() == pending.binding.sequence() && pending.matchesReceipt(receipt)) {
+            if (submission.sequence() == pending.binding.sequence()
+                    && pending.matchesReceipt(receipt)
+                    && !Tags.isUntaggedCancellation(receipt.leaf())) {
                 pending.completeWaiters(receipt);
             }
         });

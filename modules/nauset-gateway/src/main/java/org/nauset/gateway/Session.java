@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * <p>A session accepts new keys once its {@link Fence} is final, because the journal then reflects the key's whole history. It
  * keeps each foreign entry that may belong to a lost key as an orphan, which a retry can claim.
  */
-final class Session implements AutoCloseable {
+final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
     /** A block's receipts arrive at once. Spread over several transactions, they delay no request for long. */
     private static final int MIN_STEP_RECEIPT_COUNT = 64;
@@ -46,6 +46,8 @@ final class Session implements AutoCloseable {
     private final JournalCounters counters;
     private final PendingTable table = new PendingTable();
     private final ClusterLink link;
+    private final HistoryDiscovery discovery;
+    private final CancellationCheck cancellationCheck;
     private final Fence fence;
     private final UnattributedEntries unattributedEntries;
     /** The rows that the link has not been told about. */
@@ -62,6 +64,7 @@ final class Session implements AutoCloseable {
     private long replayDeadlineNanos;
     private @Nullable Long activationDeadlineNanos;
     private @Nullable Committee checkedCommittee;
+    private @Nullable RetainedReceipts retainedReceipts;
 
     Session(SessionContext context, Journal journal, Runnable wakeUpHandler) throws SQLException {
         this.context = context;
@@ -73,15 +76,17 @@ final class Session implements AutoCloseable {
         fence = new Fence(context, journal);
         unattributedEntries = new UnattributedEntries(context, counters);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
+        discovery = new HistoryDiscovery(context, wakeUpHandler);
+        cancellationCheck = new CancellationCheck(context, this, wakeUpHandler);
         changedKeys.addAll(table.listKeys());
         markDisplacedKeys();
         if (counters.revocation == null) {
-            link.startDiscovery();
+            discovery.startThread();
         }
     }
 
     void runStep(List<Request> requests) throws SQLException {
-        GatewayStart history = isRevoked() ? null : link.getHistory();
+        GatewayStart history = isRevoked() ? null : discovery.getHistory();
         if (history != null && link.getGateway() == null && isWaitingForActivation()) {
             history = null;
         }
@@ -132,7 +137,36 @@ final class Session implements AutoCloseable {
     }
 
     @Override
+    public boolean isRequestedCancellation(Receipt receipt) {
+        PendingKey pending = Tags.isUntaggedCancellation(receipt.leaf())
+                ? table.findBySequence(receipt.leaf().sequence())
+                : null;
+        return pending != null && pending.matchesReceipt(receipt);
+    }
+
+    @Override
+    public boolean isForeign(Receipt receipt) {
+        EntryLeaf leaf = receipt.leaf();
+        if (leaf.kind().isRegistration()) {
+            return false;
+        }
+        PendingKey pending = table.findBySequence(leaf.sequence());
+        return pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
+    }
+
+    @Override
+    public void displaceRows() {
+        counters.displacedEndSequence = counters.nextSequence;
+        markDisplacedKeys();
+    }
+
+    @Override
     public void close() {
+        discovery.close();
+        cancellationCheck.close();
+        if (retainedReceipts != null) {
+            retainedReceipts.close();
+        }
         link.close();
         for (PendingKey pending : table.listKeys()) {
             pending.failWaiters("this instance no longer holds the journal; the instruction may still become final");
@@ -167,7 +201,7 @@ final class Session implements AutoCloseable {
         if (link.getGateway() != null) {
             return "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;
         }
-        String error = link.getDiscoveryError();
+        String error = discovery.getLastError();
         return "the gateway is waiting for a quorum of validators" + (error == null ? "" : "; last_error=" + error);
     }
 
@@ -192,7 +226,8 @@ final class Session implements AutoCloseable {
         return fence.isTagFinal()
                 && table.getLowestSequence() >= counters.fenceEndSequence
                 && link.isFenceFinal()
-                && !link.hasQueuedReceipts();
+                && !link.hasQueuedReceipts()
+                && !cancellationCheck.hasHeldReceipts();
     }
 
     /** Only a late envelope makes the gateway leave a validator that withholds receipts, so a stalled replay ends the wait too. */
@@ -243,12 +278,20 @@ final class Session implements AutoCloseable {
 
     private List<Receipt> takeReceipts(int maxCount, GatewayStart history) throws SQLException {
         try {
-            return link.takeReceipts(maxCount);
+            return cancellationCheck.releaseReceipts(link.takeReceipts(maxCount));
         } catch (ClientException error) {
-            if (error.getCode() == ErrorCode.PRUNED && link.isKeyRevoked()) {
+            if (error.getCode() == ErrorCode.PRUNED && history.equals(HistoryDiscovery.REVOKED_HISTORY)) {
                 isRevocationPruned = true;
                 recordPrunedKeys(table.listKeys());
                 return List.of();
+            }
+            if (error.getCode() == ErrorCode.PRUNED && canSkipReceipts(history)) {
+                if (retainedReceipts == null) {
+                    retainedReceipts = new RetainedReceipts(context, history, listDecidedKeys(history));
+                }
+                if (!retainedReceipts.isComplete()) {
+                    return List.of();
+                }
             }
             // If history ends before the pruned receipt, the next session's discovery decides.
             if (error.getCode() == ErrorCode.PRUNED
@@ -283,7 +326,7 @@ final class Session implements AutoCloseable {
                 .toList();
     }
 
-    /** Continues at the end of history if this journal has signed every missing number. The outcomes of those rows stay unknown. */
+    /** Continues at the end of history if this journal has signed every missing number. A pruned outcome stays unknown. */
     private boolean skipPrunedReceipts(GatewayStart history) throws SQLException {
         if (!canSkipReceipts(history)) {
             if (history.nextOrdinal() <= counters.nextOrdinal
@@ -303,16 +346,19 @@ final class Session implements AutoCloseable {
     }
 
     private void recordPrunedKeys(List<PendingKey> decidedKeys) throws SQLException {
+        List<OutcomeRow> outcomes = new ArrayList<>();
         for (PendingKey pending : decidedKeys) {
+            Receipt receipt = retainedReceipts == null ? null : retainedReceipts.findReceipt(pending);
+            outcomes.add(new OutcomeRow(pending.binding, receipt, false));
             table.removeKey(pending);
-            pending.failWaiters("the validators have pruned the key's receipt");
+            pending.failWaiters("the validators have pruned receipts of the gateway key; ask for the key again");
         }
         journal.removePendingRows(
                 decidedKeys.stream().map(pending -> pending.binding.sequence()).toList());
-        journal.addOutcomes(decidedKeys.stream()
-                .map(pending -> new OutcomeRow(pending.binding, null, false))
-                .toList());
-        LOGGER.warn("The validators no longer retain the receipts of key_count={} pending keys", decidedKeys.size());
+        journal.addOutcomes(outcomes);
+        LOGGER.warn(
+                "The validators no longer retain the receipts of key_count={} pending keys",
+                outcomes.stream().filter(row -> row.receipt() == null).count());
     }
 
     private static boolean isFinal(long sequence, GatewayStart history) {
@@ -379,7 +425,7 @@ final class Session implements AutoCloseable {
     private boolean checkEntry(Receipt receipt, GatewayStart history) {
         EntryLeaf leaf = receipt.leaf();
         PendingKey pending = table.findBySequence(leaf.sequence());
-        boolean isForeign = pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
+        boolean isForeign = isForeign(receipt);
         if (phase == Phase.ACTIVE && isForeign) {
             throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()
                     + " is not from this journal; another process has used the gateway key");
@@ -411,8 +457,7 @@ final class Session implements AutoCloseable {
             }
         }
         if (!pending.isDisplaced) {
-            counters.displacedEndSequence = counters.nextSequence;
-            markDisplacedKeys();
+            displaceRows();
         }
     }
 

@@ -416,6 +416,22 @@ abstract class DurableGatewayContract extends StaleJournalContract {
     }
 
     @Test
+    void keyWhoseReceiptFollowsAPrunedOneIsAnswered() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        List<DurableSubmission> submissions = submitKeys(first, 0, 2);
+        endCensorship(first);
+        orderKey(submissions.get(1).sequence(), 1);
+        pruneHistory();
+        orderKey(submissions.get(0).sequence(), 0);
+
+        DurableGateway second = openActiveGateway("a");
+        assertRefused(second.find("k1"), ErrorCode.PRUNED);
+        payKeys(second, 0, 1);
+        assertOrderedOnce(2);
+    }
+
+    @Test
     void drainRecordsThePendingOutcomes() throws Exception {
         DurableGateway first = openActiveGateway("a");
         submitKeys(first, 0, 10);

@@ -106,6 +106,41 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     @Test
+    void failbackDoesNotTakeTheOtherJournalsFenceForAnUntaggedCancellation() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, 1);
+        waitForResult(first.cancel("k0"));
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        payKeys(second, 0, 1);
+        second.close();
+
+        payKeys(openActiveGateway("a"), 0, 1);
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void runningInstanceDoesNotTakeAnotherFenceForAnUntaggedCancellation() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway gateway = openActiveGateway("a");
+        setBehavior(Behavior.WITHHOLD);
+        // The second row is not signed before the first one's receipt.
+        submitKeys(gateway, 0, 2);
+        DurableSubmission cancelled = waitForResult(gateway.cancel("k1"));
+        Gateway other = cluster.openGateway(0);
+        for (long sequence : List.of(cancelled.sequence(), cancelled.sequence() + 1)) {
+            other.cancel(sequence);
+            waitUntil(() -> cluster.getLedger().getEntries().stream().anyMatch(entry -> entry.sequence() == sequence));
+        }
+        setBehavior(Behavior.HONEST);
+
+        assertRefused(cancelled.outcome(), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void rowsOfAnAbandonedJournalAreNotAnsweredAsRevoked() throws Exception {
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
@@ -656,12 +691,16 @@ abstract class StaleJournalContract extends GatewayFixture {
         setBehavior(Behavior.CENSOR);
         long sequence = submitKeys(gateway, firstIndex, count).get(count - 1).sequence();
         endCensorship(gateway);
-        int lastIndex = firstIndex + count - 1;
+        orderKey(sequence, firstIndex + count - 1);
+    }
+
+    /** Orders the tag and the instruction of a pending row. */
+    void orderKey(long sequence, int index) {
         Bytes tag =
-                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + lastIndex);
+                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + index);
         Gateway validator = cluster.openGateway(0);
         FakeCluster.waitForOutcome(validator.cancel(sequence - 1, tag));
-        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(lastIndex)));
+        FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(index)));
         validator.close();
     }
 

@@ -7,16 +7,19 @@ an instance of release 0.2.0 had cancelled in version 3, after the loss of the w
 
 **Cause.** A foreign cancellation was [unattributed](bug-k2-cancelled-key-pays.md) only if its block had an earlier version. The signer matters.
 
-**Fix.** The journal records the sequence number of its first key tag. On a cluster that has run without tags, every foreign entry below it is
+**Fix.** The journal records the sequence number of its first key tag. If the cluster or an instance has run without tags, every foreign entry below it is
 unattributed. A fence's first number carries a constant tag, so that the first fence with tags refuses nothing. That tag excuses only
 cancellations, because a lost instance's withheld payment can still take a number above it.
 
 **Rejected and failed.** With the session's own tag on the first number, a foreign fence got only the short fence, and a test failed. The
 version at height 200 did not identify a new cluster, because an idle one of 0.2.0 was upgraded below it. A tag on each number of a fence needs tags for the client library's resumed cancellations.
 
+A second tester (a model) showed that a new cluster's block version did not suffice either, if the activation followed the gateway's start.
+The journal now records a fence without tags.
+
 **Test.** `StaleJournalContract.lostCancellationThatWasInFlightDuringTheActivationRefusesUnknownKeys` and
 `emptyJournalOnAnUpgradedClusterAcceptsNewKeysOnlyAfterAnInstanceWithTags`.
 
-**Cost.** One column. On an upgraded cluster, an empty journal refuses new keys if another program has recently used the gateway key.
+**Cost.** Two columns. On an upgraded cluster, an empty journal refuses new keys if another program has recently used the gateway key.
 
 **Limit.** On a cluster that started with version 3, the entries of an instance of 0.2.0 whose whole journal is lost count as another program's.

@@ -70,7 +70,7 @@ final class CancellationCheck implements AutoCloseable {
             close();
         } else if (discovery == null) {
             coveredEndOrdinal = endOrdinal;
-            discovery = new HistoryDiscovery(context, wakeUpHandler);
+            discovery = new HistoryDiscovery(context, /* exactEndSequence= */ -1, wakeUpHandler);
             discovery.startThread();
         }
         return released;

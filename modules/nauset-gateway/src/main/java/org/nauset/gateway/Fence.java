@@ -54,6 +54,7 @@ final class Fence {
         }
         extendFence(reservedEndSequence);
         if (tag.isEmpty()) {
+            counters.hasUntaggedSession = true;
             // Of two sessions that start together, the one with the shorter fence then sees the other.
             journal.extendFence(
                     counters.fenceEndSequence + context.limits().fencePadding().getAsInt());

@@ -16,17 +16,25 @@ final class HistoryDiscovery implements AutoCloseable {
     static final GatewayStart REVOKED_HISTORY = new GatewayStart(ByteReader.MAX_COUNTER - 1, 0, Map.of(), Set.of());
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryDiscovery.class);
+    /** The journal's own rows are final within a few attempts. Beyond that, a validator lags, which must not block the start. */
+    private static final int MAX_INCONSISTENT_COUNT = 40;
+
     private static final long RETRY_INTERVAL_MILLIS = 250;
 
     private final SessionContext context;
+    private final long exactEndSequence;
     private final Runnable wakeUpHandler;
     private final Thread thread = new Thread(this::discoverHistory, "nauset-journal-discovery");
     private volatile @Nullable GatewayStart history;
     private volatile @Nullable RuntimeException failure;
     private volatile @Nullable String lastError;
 
-    HistoryDiscovery(SessionContext context, Runnable wakeUpHandler) {
+    private int inconsistentCount;
+
+    /** @param exactEndSequence a history within these numbers must have one ordinal for each final number */
+    HistoryDiscovery(SessionContext context, long exactEndSequence, Runnable wakeUpHandler) {
         this.context = context;
+        this.exactEndSequence = exactEndSequence;
         this.wakeUpHandler = wakeUpHandler;
     }
 
@@ -71,8 +79,16 @@ final class HistoryDiscovery implements AutoCloseable {
 
     private boolean tryDiscovery() {
         try {
-            history = GatewayStart.discover(
+            GatewayStart discovered = GatewayStart.discover(
                     context.client(), context.credentials(), context.limits().discoveryTimeout());
+            // Validators answer at different heights while entries become final.
+            long finalCount =
+                    discovered.nextSequence() - discovered.cancelledSequences().size();
+            if (finalCount == discovered.nextOrdinal() - context.getFirstOrdinal()
+                    || discovered.nextSequence() > exactEndSequence
+                    || ++inconsistentCount > MAX_INCONSISTENT_COUNT) {
+                history = discovered;
+            }
         } catch (ClientException error) {
             if (error.getCode() == ErrorCode.REVOKED) {
                 history = REVOKED_HISTORY;

@@ -76,7 +76,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         fence = new Fence(context, journal);
         unattributedEntries = new UnattributedEntries(context, counters);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
-        discovery = new HistoryDiscovery(context, wakeUpHandler);
+        // Pruned receipts can be skipped only if the pending rows account for each of them.
+        discovery =
+                new HistoryDiscovery(context, table.getCount() == 0 ? -1 : counters.signableEndSequence, wakeUpHandler);
         cancellationCheck = new CancellationCheck(context, this, wakeUpHandler);
         changedKeys.addAll(table.listKeys());
         markDisplacedKeys();

@@ -36,12 +36,16 @@ final class UnattributedEntries {
         if (leaf.sequence() >= counters.firstTagSequence) {
             return;
         }
+        if (Tags.isUntaggedCancellation(leaf)
+                && context.committees().getProtocolVersion(header.height()) < Committee.TAG_PROTOCOL_VERSION) {
+            counters.hasUntaggedSession = true;
+        }
         Tags.Kind tagKind = Tags.findKind(leaf);
         if (tagKind == Tags.Kind.KEY) {
             counters.firstTagSequence = leaf.sequence();
         } else if (tagKind == Tags.Kind.SESSION) {
             firstSessionTagSequence = Math.min(firstSessionTagSequence, leaf.sequence());
-        } else if (isForeign && tagKind == null && mayHaveKey(leaf, header.height())) {
+        } else if (isForeign && tagKind == null && mayHaveKey(leaf)) {
             recordEntry(
                     leaf.ordinal(),
                     Math.min(System.currentTimeMillis(), header.timestampMillis() + MAX_OUTAGE.toMillis()));
@@ -74,18 +78,13 @@ final class UnattributedEntries {
                         + " ordinal=" + counters.unattributedOrdinal + ", which may be a lost key's outcome";
     }
 
-    private boolean mayHaveKey(EntryLeaf leaf, long height) {
+    private boolean mayHaveKey(EntryLeaf leaf) {
         if (Tags.isUntaggedCancellation(leaf) && leaf.sequence() > firstSessionTagSequence) {
             // It is part of that fence, or its instance was lost before it could answer.
             return false;
         }
-        if (counters.ownFenceEndSequence == JournalCounters.FORMAT_1_FENCE_END
-                || !context.committees().hasStartedWithTags()) {
-            return true;
-        }
-        // The entry is from another program, such as `nauset submit`, unless an instance gave up waiting for the
-        // activation.
-        return context.committees().getProtocolVersion(height) < Committee.TAG_PROTOCOL_VERSION
-                && (Tags.isUntaggedCancellation(leaf) || counters.ownFenceEndSequence > 0);
+        // Release 0.2.0 leaves no fence at its first start. Otherwise the entry is from another program, such as
+        // `nauset submit`.
+        return counters.hasUntaggedSession || !context.committees().hasStartedWithTags();
     }
 }

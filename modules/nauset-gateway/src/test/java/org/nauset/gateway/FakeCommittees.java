@@ -14,6 +14,7 @@ final class FakeCommittees implements CommitteeSource {
     volatile int sequenceWindow;
     volatile boolean isCurrent = true;
     volatile boolean isActivationExpected;
+    volatile boolean isActivationEarly;
     /** Stands for the epochs that a confirmation reveals. */
     volatile Runnable confirmationHandler = () -> {};
 
@@ -51,7 +52,7 @@ final class FakeCommittees implements CommitteeSource {
 
     @Override
     public boolean hasStartedWithTags() {
-        return getProtocolVersion(1) >= Committee.TAG_PROTOCOL_VERSION;
+        return isActivationEarly || getProtocolVersion(1) >= Committee.TAG_PROTOCOL_VERSION;
     }
 
     @Override

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
 import org.nauset.gateway.DurableStatus.Phase;
@@ -254,8 +257,11 @@ abstract class StaleJournalContract extends GatewayFixture {
         assertOrderedOnce(4);
     }
 
-    @Test
-    void lostCancellationThatWasInFlightDuringTheActivationRefusesUnknownKeys() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostCancellationThatWasInFlightDuringTheActivationRefusesUnknownKeys(boolean isActivationEarly)
+            throws Exception {
+        committees.isActivationEarly = isActivationEarly;
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
@@ -406,6 +412,21 @@ abstract class StaleJournalContract extends GatewayFixture {
             journal.removeOutcomes(Instant.now().minus(Duration.ofHours(1)).toEpochMilli(), 10);
             assertThat(journal.findOrphan(0)).isNotNull();
         }
+    }
+
+    @Test
+    void retentionRemovesAnOrphanWithItsTag() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        long sequence = waitForOutcome(first.submit("monday", EQUAL_PAYLOAD))
+                .receipt()
+                .leaf()
+                .sequence();
+        first.close();
+        openActiveGateway("empty").close();
+        executeSql("empty", "UPDATE nauset_outcomes SET decided_millis = 1 WHERE sequence = " + (sequence - 1));
+
+        DurableSubmission submission = waitForResult(openActiveGateway("empty").submit("k0", EQUAL_PAYLOAD));
+        assertThat(submission.isRecovered()).isFalse();
     }
 
     @ParameterizedTest
@@ -698,7 +719,10 @@ abstract class StaleJournalContract extends GatewayFixture {
     void orderKey(long sequence, int index) {
         Bytes tag =
                 Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + index);
-        Gateway validator = cluster.openGateway(0);
+        GatewayStart history =
+                GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT);
+        GatewayStart start = new GatewayStart(history.nextOrdinal(), history.nextSequence(), Map.of(), Set.of());
+        Gateway validator = cluster.openGateway(0, gatewaySettings, start, receipt -> {});
         FakeCluster.waitForOutcome(validator.cancel(sequence - 1, tag));
         FakeCluster.waitForOutcome(validator.submit(sequence, createPayload(index)));
         validator.close();

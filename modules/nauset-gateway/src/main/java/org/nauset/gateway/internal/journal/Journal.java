@@ -10,7 +10,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
@@ -21,6 +23,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
 
 /**
  * The tables of one gateway key. Changes form one transaction until {@link #commitChanges}. After an SQLException the
@@ -76,7 +79,7 @@ public final class Journal {
                 "UPDATE nauset_gateway SET generation = ? WHERE id = 1 AND " + database.getDurabilityCondition(),
                 random.nextLong());
         if (readFormatVersion(owner) < JournalSchema.FORMAT_VERSION) {
-            schema.migrateTables(owner.maxPendingSpan(), JournalCounters.FORMAT_1_FENCE_END);
+            schema.migrateTables(owner.maxPendingSpan(), /* hasUntaggedSession= */ true);
         }
         statements.queryRows(
                 "SELECT *, " + database.getRowVersionExpression() + " AS row_version FROM nauset_gateway WHERE id = 1",
@@ -248,13 +251,21 @@ public final class Journal {
                         encodeReceipt(receipt)));
     }
 
-    /** Removes the oldest outcomes that were decided before endMillis, at most maxCount. */
+    /** Removes the oldest outcomes that were decided before endMillis, at most maxCount, and each orphan that one of them tags. */
     public void removeOutcomes(long endMillis, int maxCount) throws SQLException {
-        removeOutcomeRows(statements.queryRows(
+        Set<Long> sequences = new TreeSet<>(statements.queryRows(
                 "SELECT sequence FROM nauset_outcomes WHERE decided_millis < ? ORDER BY decided_millis LIMIT ?",
                 row -> row.getLong(1),
                 endMillis,
                 maxCount));
+        if (hasOrphans) {
+            // Without its tag, an instruction would count as any key's.
+            List<Long> taggedSequences = listOrphanSequences(List.copyOf(sequences), EntryKind.CANCELLATION).stream()
+                    .map(sequence -> sequence + 1)
+                    .toList();
+            sequences.addAll(listOrphanSequences(taggedSequences, EntryKind.INSTRUCTION));
+        }
+        removeOutcomeRows(List.copyOf(sequences));
     }
 
     public void removeOutcomeRows(List<Long> sequences) throws SQLException {
@@ -275,7 +286,8 @@ public final class Journal {
                         "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
                                 + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
                                 + " signable_end_sequence = ?, own_fence_end_sequence = ?, unattributed_millis = ?,"
-                                + " unattributed_ordinal = ?, first_tag_sequence = ?, generation = ?" + condition
+                                + " unattributed_ordinal = ?, first_tag_sequence = ?, has_untagged_session = ?, generation = ?"
+                                + condition
                                 + " AND "
                                 + database.getDurabilityCondition()
                                 + " RETURNING " + stateColumns,
@@ -293,6 +305,7 @@ public final class Journal {
                         counters.unattributedMillis,
                         counters.unattributedOrdinal,
                         counters.firstTagSequence,
+                        counters.hasUntaggedSession,
                         random.nextLong(),
                         generation,
                         rowVersion)
@@ -309,6 +322,23 @@ public final class Journal {
         database.getConnection().commit();
         hasChanges = false;
         savedOrdinal = counters.nextOrdinal;
+    }
+
+    private List<Long> listOrphanSequences(List<Long> sequences, EntryKind kind) throws SQLException {
+        // A condition on the key would let the planner scan the index of all orphans.
+        return statements
+                .queryRowsIn(
+                        "SELECT idempotency_key, receipt FROM nauset_outcomes WHERE sequence",
+                        row -> Optional.ofNullable(
+                                row.getString(1) == null
+                                        ? decodeReceipt(row.getBytes(2)).leaf()
+                                        : null),
+                        sequences)
+                .stream()
+                .flatMap(Optional::stream)
+                .filter(leaf -> leaf.kind() == kind)
+                .map(EntryLeaf::sequence)
+                .toList();
     }
 
     private int readFormatVersion(JournalOwner owner) throws SQLException {
@@ -344,6 +374,7 @@ public final class Journal {
         counters.unattributedMillis = row.getLong("unattributed_millis");
         counters.unattributedOrdinal = row.getLong("unattributed_ordinal");
         counters.firstTagSequence = row.getLong("first_tag_sequence");
+        counters.hasUntaggedSession = row.getBoolean("has_untagged_session");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

@@ -5,9 +5,6 @@ import org.nauset.protocol.block.Receipt;
 
 /** The journal's progress, which {@link Journal#commitChanges} saves with each transaction. */
 public final class JournalCounters {
-    /** The ownFenceEndSequence of a migrated journal, whose successor may have been an instance without tags. */
-    public static final long FORMAT_1_FENCE_END = -1;
-
     /** No instance with this journal has signed this sequence number or a higher one. */
     public long nextSequence;
 
@@ -34,6 +31,9 @@ public final class JournalCounters {
 
     /** That entry's ordinal. */
     public long unattributedOrdinal;
+
+    /** Whether the gateway key has had an instance without tags, whose keys are those below firstTagSequence. */
+    public boolean hasUntaggedSession;
 
     /** The lowest known sequence number of a key's tag, or Long.MAX_VALUE. */
     public long firstTagSequence;

@@ -43,6 +43,7 @@ public final class JournalSchema {
             "ALTER TABLE nauset_gateway ADD unattributed_millis BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD unattributed_ordinal BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD first_tag_sequence BIGINT NOT NULL DEFAULT " + Long.MAX_VALUE,
+            "ALTER TABLE nauset_gateway ADD has_untagged_session BOOLEAN NOT NULL DEFAULT FALSE",
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_pending ADD has_open_key_tag BOOLEAN NOT NULL DEFAULT FALSE",
@@ -73,22 +74,22 @@ public final class JournalSchema {
         }
         statements.updateRows(
                 "INSERT INTO nauset_gateway VALUES (1, 1, ?, '', 0, 0, ?, 0, ?)", owner, firstOrdinal, new byte[0]);
-        migrateTables(0, 0);
+        migrateTables(0, /* hasUntaggedSession= */ false);
     }
 
     /** @param reservedCount how many numbers above its next one an instance of format 1 may have signed */
-    void migrateTables(int reservedCount, long ownFenceEndSequence) throws SQLException {
+    void migrateTables(int reservedCount, boolean hasUntaggedSession) throws SQLException {
         long outcomeCount = countOutcomes();
         for (String sql : ADD_FORMAT_2) {
             statements.updateRows(sql);
         }
         statements.updateRows(
                 "UPDATE nauset_gateway SET format_version = ?, reserved_end_sequence = next_sequence + ?,"
-                        + " signable_end_sequence = next_sequence, own_fence_end_sequence = ?,"
+                        + " signable_end_sequence = next_sequence, has_untagged_session = ?,"
                         + " pending_count = (SELECT count(*) FROM nauset_pending), outcome_count = ?",
                 FORMAT_VERSION,
                 reservedCount,
-                ownFenceEndSequence,
+                hasUntaggedSession,
                 outcomeCount);
     }
 

@@ -36,6 +36,9 @@ REPEATED_FRACTION = 0.25
 # These keys are not the UUID in their payloads.
 SUFFIXED_FRACTION = 0.25
 WITHHELD_KEY_COUNT = 8
+# Over several receipt latencies, so that the last keys are in every stage from an unsent tag to an unsent instruction.
+STREAMED_KEY_COUNT = 400
+STREAM_INTERVAL_SECONDS = 0.002
 # Above the timeout of one attempt of the gateway's discovery.
 OUTAGE_SECONDS = 65
 
@@ -196,14 +199,21 @@ class FaultInjector:
 
 
 def lose_withheld_keys(injector: FaultInjector, callers: Callers, lose_rows: Callable[[], None]) -> list[str]:
-    """The journal loses keys that only a frozen validator has. The last is repeated before that validator resumes."""
-    keys = [str(uuid.uuid4()) for _ in range(WITHHELD_KEY_COUNT)]
+    """The journal loses keys whose tags or instructions only a frozen validator has. They are repeated before it resumes."""
+    keys = [create_key() for _ in range(STREAMED_KEY_COUNT + WITHHELD_KEY_COUNT)]
     active = injector.find_active()
     metrics = send_request(active, "GET", "/metrics")[1].splitlines()
     primary_indexes = [int(float(line.split()[1])) for line in metrics if line.startswith("nauset_gateway_primary_validator")]
+
+    def send_key(key: str) -> None:
+        send_request(active, "PUT", f"/v1/instructions/{key}?wait_seconds=0", create_payload(key), callers.headers)
+
+    for key in keys[:STREAMED_KEY_COUNT]:
+        send_key(key)
+        time.sleep(STREAM_INTERVAL_SECONDS)
     with injector.deployment.freeze_validators([index for index in primary_indexes if index >= 0]):
-        for key in keys:
-            send_request(active, "PUT", f"/v1/instructions/{key}?wait_seconds=0", create_payload(key), callers.headers)
+        for key in keys[STREAMED_KEY_COUNT:]:
+            send_key(key)
         # The instance would otherwise resend them to another validator.
         time.sleep(0.05)
         for gateway in sorted(injector.gateways, key=lambda gateway: gateway is not active):
@@ -211,7 +221,7 @@ def lose_withheld_keys(injector: FaultInjector, callers: Callers, lose_rows: Cal
         lose_rows()
         for gateway in injector.gateways:
             gateway.start_process()
-        callers.queue_keys(keys[-1:])
+        callers.queue_keys(keys[:STREAMED_KEY_COUNT] + keys[-1:])
         callers.wait_for_replies()
     wait_until("the validators are ready", injector.deployment.are_validators_ready)
     callers.queue_keys(keys)

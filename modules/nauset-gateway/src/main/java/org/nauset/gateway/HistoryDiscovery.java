@@ -2,6 +2,7 @@ package org.nauset.gateway;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.GatewayStart;
@@ -21,7 +22,8 @@ final class HistoryDiscovery implements AutoCloseable {
 
     private static final long RETRY_INTERVAL_MILLIS = 250;
 
-    private final SessionContext context;
+    private final Supplier<GatewayStart> query;
+    private final long firstOrdinal;
     private final long exactEndSequence;
     private final Runnable wakeUpHandler;
     private final Thread thread = new Thread(this::discoverHistory, "nauset-journal-discovery");
@@ -33,7 +35,19 @@ final class HistoryDiscovery implements AutoCloseable {
 
     /** @param exactEndSequence a history within these numbers must have one ordinal for each final number */
     HistoryDiscovery(SessionContext context, long exactEndSequence, Runnable wakeUpHandler) {
-        this.context = context;
+        this(
+                () -> GatewayStart.discover(
+                        context.client(),
+                        context.credentials(),
+                        context.limits().discoveryTimeout()),
+                context.getFirstOrdinal(),
+                exactEndSequence,
+                wakeUpHandler);
+    }
+
+    HistoryDiscovery(Supplier<GatewayStart> query, long firstOrdinal, long exactEndSequence, Runnable wakeUpHandler) {
+        this.query = query;
+        this.firstOrdinal = firstOrdinal;
         this.exactEndSequence = exactEndSequence;
         this.wakeUpHandler = wakeUpHandler;
     }
@@ -79,12 +93,11 @@ final class HistoryDiscovery implements AutoCloseable {
 
     private boolean tryDiscovery() {
         try {
-            GatewayStart discovered = GatewayStart.discover(
-                    context.client(), context.credentials(), context.limits().discoveryTimeout());
+            GatewayStart discovered = query.get();
             // Validators answer at different heights while entries become final.
             long finalCount =
                     discovered.nextSequence() - discovered.cancelledSequences().size();
-            if (finalCount == discovered.nextOrdinal() - context.getFirstOrdinal()
+            if (finalCount == discovered.nextOrdinal() - firstOrdinal
                     || discovered.nextSequence() > exactEndSequence
                     || ++inconsistentCount > MAX_INCONSISTENT_COUNT) {
                 history = discovered;

@@ -39,8 +39,10 @@ public final class EnvelopeVerification {
     private static final int MAX_OPEN_TASK_COUNT = 16;
     /** About a quarter of a second of one core. Above it, rounds slow to the speed of verification. */
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
-    /** Obsolete envelopes need no check, but are still parsed and stored. So many slow the rounds like one check. */
-    private static final int OBSOLETE_ENVELOPES_PER_CHECK = 4;
+    /** While the flooders attest nothing, an honest validator checks up to this fraction of their envelopes. */
+    private static final double FLOOD_CHECK_FRACTION = 2.0 / 3;
+    /** Obsolete envelopes need no check, but are parsed and stored. Up to so many per round count as a flood: 256 ms. */
+    private static final int MAX_OBSOLETE_COUNT = 3840;
     /** Attestations are kept this many rounds below the certified height and above the highest round. */
     private static final int ATTESTATION_ROUNDS = 24;
     /** An attestation waits at most this long for other packets. Its unit is ordered only after two more own units. */
@@ -53,6 +55,7 @@ public final class EnvelopeVerification {
     private final PeerOutbox outbox;
     private final CorePorts ports;
     private final AttestationTable attestations;
+    private final FloodDetector floods;
     private final VerifierAssignment assignment;
     private final SlotTable<UnitVerdicts> verdictsByUnit;
     private final Queue<UnitVerdicts> assignedQueue = new ArrayDeque<>();
@@ -83,7 +86,8 @@ public final class EnvelopeVerification {
         this.ports = ports;
         memberIndexes = committee.listMemberIndexes();
         attestations = new AttestationTable(committee);
-        assignment = new VerifierAssignment(committee, settings.validatorIndex());
+        floods = new FloodDetector(committee);
+        assignment = new VerifierAssignment(committee, settings.validatorIndex(), floods::isFlooder);
         orderedQueue = new PriorityQueue<>(Comparator.comparing(
                 verdicts -> verdicts.unit.getReference(),
                 Comparator.comparingLong(UnitReference::round).thenComparingInt(assignment::getOwnRank)));
@@ -95,15 +99,23 @@ public final class EnvelopeVerification {
         int creator = unit.getReference().creator();
         if (creator == settings.validatorIndex()) {
             obsoleteCount = 0;
+            floods.startRound();
         }
         if (unit.getEnvelopeCount() == 0) {
             return;
         }
         UnitVerdicts verdicts = getVerdicts(unit);
-        skipObsoleteEnvelopes(verdicts);
+        int skippedCount = skipObsoleteEnvelopes(verdicts);
+        // A proven forger's units are not linked, so they must not slow the rounds.
         if (forgers.get(creator)) {
             return;
         }
+        obsoleteCount = Math.min(obsoleteCount + skippedCount, MAX_OBSOLETE_COUNT);
+        // Repeated registrations become obsolete with their block, so longer rounds would only prolong their checks.
+        long registrationCount = graph.loadEnvelopes(unit).stream()
+                .filter(envelope -> envelope.getKind().isRegistration())
+                .count();
+        floods.recordUnit(creator, (int) Math.max(0, unit.getEnvelopeCount() - skippedCount - registrationCount));
         boolean isAssigned = !settings.tuning().sharesVerification()
                 || assignment.selectVerifiers(unit.getReference()).get(settings.validatorIndex());
         if (isAssigned && !verdicts.isAllValid() && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
@@ -181,9 +193,12 @@ public final class EnvelopeVerification {
         }
     }
 
-    /** The envelopes of assigned and of ordered units whose pass has not ended, and a share of the newest obsolete ones. */
+    /**
+     * The envelopes of assigned and of ordered units whose pass has not ended, and a verifier's part of a flood. Rounds that
+     * outran the other verifiers would order the flood before its attestations, and every validator would check all of it.
+     */
     public int getUncheckedCount() {
-        return uncheckedCount + obsoleteCount / OBSOLETE_ENVELOPES_PER_CHECK;
+        return uncheckedCount + (int) (FLOOD_CHECK_FRACTION * (floods.getFloodEnvelopeCount() + obsoleteCount));
     }
 
     public boolean isBacklogged() {
@@ -229,18 +244,21 @@ public final class EnvelopeVerification {
     /**
      * Repeats cost a liar nothing, so they must cost no check. Counting them as valid, also in an attestation, changes no block:
      * the unit is executed after the present state, on every validator. Below the floor, the history cannot show that.
+     * Returns their number.
      */
-    private void skipObsoleteEnvelopes(UnitVerdicts verdicts) {
+    private int skipObsoleteEnvelopes(UnitVerdicts verdicts) {
         if (verdicts.isAllValid() || verdicts.unit.getReference().round() < graph.getFloor()) {
-            return;
+            return 0;
         }
+        int skippedCount = 0;
         List<Envelope> envelopes = graph.loadEnvelopes(verdicts.unit);
         for (int index = 0; index < envelopes.size(); index++) {
             if (registry.isObsolete(envelopes.get(index))) {
                 verdicts.markValid(index);
-                obsoleteCount++;
+                skippedCount++;
             }
         }
+        return skippedCount;
     }
 
     private void startOrderedPassIfIdle(UnitVerdicts verdicts) {

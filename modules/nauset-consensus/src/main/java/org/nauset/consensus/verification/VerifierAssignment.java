@@ -2,6 +2,7 @@ package org.nauset.consensus.verification;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -22,6 +23,7 @@ final class VerifierAssignment {
     private final int ownIndex;
     private final int validatorCount;
     private final int faultBound;
+    private final IntPredicate isFlooder;
     private final long[] activeUntilMillis;
     private final double[] missScores;
     /** Those that have attested since firstRecentMillis. */
@@ -33,8 +35,10 @@ final class VerifierAssignment {
 
     private double maxMissScore = Double.MAX_VALUE;
 
-    VerifierAssignment(Committee committee, int ownIndex) {
+    /** @param isFlooder miss scores grow by height, and so too slowly in the long rounds of a flood */
+    VerifierAssignment(Committee committee, int ownIndex, IntPredicate isFlooder) {
         this.ownIndex = ownIndex;
+        this.isFlooder = isFlooder;
         validatorCount = committee.getValidatorCount();
         faultBound = committee.getFaultBound();
         activeUntilMillis = new long[validatorCount];
@@ -87,7 +91,9 @@ final class VerifierAssignment {
         for (int offset = 0; offset < validatorCount && remainingCount > 0; offset++) {
             int index = (firstIndex + offset) % validatorCount;
             boolean isReliable = index == ownIndex
-                    || (activityMillis < activeUntilMillis[index] && missScores[index] <= maxMissScore);
+                    || (activityMillis < activeUntilMillis[index]
+                            && missScores[index] <= maxMissScore
+                            && !isFlooder.test(index));
             if (index != unit.creator() && isReliable) {
                 verifiers.set(index);
                 remainingCount--;

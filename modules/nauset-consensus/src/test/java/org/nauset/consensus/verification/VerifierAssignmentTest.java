@@ -19,7 +19,9 @@ class VerifierAssignmentTest {
 
     private final Random random = new Random(1);
     private final VerifierAssignment assignment = new VerifierAssignment(
-            DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, random).genesis().createCommittee(), VALIDATOR_COUNT - 1);
+            DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, random).genesis().createCommittee(),
+            VALIDATOR_COUNT - 1,
+            _ -> false);
 
     @Test
     void replacesActiveValidatorsThatAttestNoAssignedUnit() {

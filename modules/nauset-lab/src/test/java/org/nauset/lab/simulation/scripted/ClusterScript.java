@@ -22,6 +22,7 @@ final class ClusterScript {
     int gcDepth = 100;
     int snapshotInterval = 200;
     int maxPayloadBytes = 1024;
+    long seed = 1;
     int maxUnitBytes = 512 << 10;
     CoreTuning tuning = CoreTuning.DEFAULTS;
     int maxUnitEnvelopes = 512;

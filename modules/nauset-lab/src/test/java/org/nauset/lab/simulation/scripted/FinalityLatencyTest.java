@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.scenario.Fault;
@@ -43,6 +45,7 @@ class FinalityLatencyTest {
     private static final double VERIFICATION_CORE_COUNT = 0.7;
 
     private final Histogram latencyMillis = new Histogram(3);
+    private long seed = 1;
     private long nextSequence;
     private long submittedCount;
     /** Latency counts from the submission, or from this time if that is later. */
@@ -78,16 +81,22 @@ class FinalityLatencyTest {
     }
 
     /** These instructions never become final, and the flooders' invented attestations displace their real ones. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void meetsTheLatencyPromiseUnderAFloodOfInstructionsThatNoLiarAttests(long clusterSeed) {
+        assertLatencyUnderUnattestedFlood(clusterSeed, 3000);
+    }
+
+    /** The flooders' gateways are new, and nobody can check or attest their instructions before the enrolment is ordered. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void meetsTheLatencyPromiseUnderAFloodOfInstructionsThatNoLiarAttests() {
-        ScriptedCluster cluster =
-                startFloodedCluster(INSTRUCTION_CHECK_MICROS, FaultAction.FLOOD_INSTRUCTIONS, FaultAction.FLOOD);
-        cluster.runFor(3000);
-
-        submitLoad(cluster, 5000);
-
-        assertPromisedLatency(cluster);
+    void meetsTheLatencyPromiseFromTheOnsetOfAFloodByNewGateways() {
+        for (long clusterSeed = 1; clusterSeed <= 4; clusterSeed++) {
+            latencyMillis.reset();
+            submittedCount = 0;
+            nextSequence = 0;
+            assertLatencyUnderUnattestedFlood(clusterSeed, 0);
+        }
     }
 
     @Test
@@ -124,7 +133,18 @@ class FinalityLatencyTest {
                 .isLessThanOrEqualTo(PROMISED_P99_MILLIS);
     }
 
-    private static ScriptedCluster startFloodedCluster(int checkMicros, FaultAction... actions) {
+    private void assertLatencyUnderUnattestedFlood(long clusterSeed, int loadDelayMillis) {
+        seed = clusterSeed;
+        ScriptedCluster cluster =
+                startFloodedCluster(INSTRUCTION_CHECK_MICROS, FaultAction.FLOOD_INSTRUCTIONS, FaultAction.FLOOD);
+        cluster.runFor(loadDelayMillis);
+
+        submitLoad(cluster, 5000);
+
+        assertPromisedLatency(cluster);
+    }
+
+    private ScriptedCluster startFloodedCluster(int checkMicros, FaultAction... actions) {
         List<Integer> flooderIndexes = IntStream.range(0, FAULT_BOUND).boxed().toList();
         return startCluster(
                 checkMicros,
@@ -133,8 +153,9 @@ class FinalityLatencyTest {
                         .toList());
     }
 
-    private static ScriptedCluster startCluster(int checkMicros, List<Fault> lies) {
+    private ScriptedCluster startCluster(int checkMicros, List<Fault> lies) {
         return new ScriptedCluster(script -> {
+            script.seed = seed;
             script.validatorCount = VALIDATOR_COUNT;
             script.maxUnitBytes = DEFAULTS.maxUnitBytes();
             script.maxUnitEnvelopes = DEFAULTS.maxUnitEnvelopes();

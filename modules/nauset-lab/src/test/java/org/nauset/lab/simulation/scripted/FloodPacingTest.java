@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
@@ -22,24 +23,31 @@ class FloodPacingTest {
         return new ProcessTiming((scheduler, _) -> new SlowVerificationHost(scheduler, signatureMicros), 0, 0, 0);
     }
 
-    private static ScriptedCluster startFlood(Map<Integer, ProcessTiming> timingsByValidator) {
+    /** Repeats of final instructions need no check, unlike those that the flooders sign themselves. */
+    static Stream<List<FaultAction>> listFloods() {
+        return Stream.of(List.of(FaultAction.FLOOD), List.of(FaultAction.FLOOD_INSTRUCTIONS, FaultAction.FLOOD));
+    }
+
+    private static ScriptedCluster startFlood(
+            List<FaultAction> actions, Map<Integer, ProcessTiming> timingsByValidator) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.validatorCount = FLOODER_COUNT + HONEST_INDEXES.size();
             script.timing = createTiming(SIGNATURE_MICROS);
             script.timingsByValidator = timingsByValidator;
-            // Repeats of final instructions need no check, so the flooders sign their own.
-            script.lies = Stream.of(FaultAction.FLOOD_INSTRUCTIONS, FaultAction.FLOOD)
+            script.lies = actions.stream()
                     .map(action -> Fault.createLie(0, Fault.NO_END_SECONDS, action, List.of(0, 1, 2), 2))
                     .toList();
         });
+        // The flooders repeat these envelopes.
         IntStream.range(0, 600)
                 .forEach(sequence -> cluster.submitEnvelope(FLOODER_COUNT, cluster.signInstructions(sequence, "")));
         return cluster;
     }
 
-    @Test
-    void validatorThatIsTooSlowForItsChecksStillCreatesUnits() {
-        ScriptedCluster cluster = startFlood(Map.of(9, createTiming(20 * SIGNATURE_MICROS)));
+    @ParameterizedTest
+    @MethodSource("listFloods")
+    void validatorThatIsTooSlowForItsChecksStillCreatesUnits(List<FaultAction> actions) {
+        ScriptedCluster cluster = startFlood(actions, Map.of(9, createTiming(20 * SIGNATURE_MICROS)));
 
         cluster.runLoad(600, 500, HONEST_INDEXES);
 
@@ -47,9 +55,10 @@ class FloodPacingTest {
                 .isGreaterThan(cluster.getStatus(9).quorumRound() - 8);
     }
 
-    @Test
-    void roundsDoNotOutrunTheSignatureChecks() {
-        ScriptedCluster cluster = startFlood(Map.of());
+    @ParameterizedTest
+    @MethodSource("listFloods")
+    void roundsDoNotOutrunTheSignatureChecks(List<FaultAction> actions) {
+        ScriptedCluster cluster = startFlood(actions, Map.of());
         long startRound = cluster.getStatus(FLOODER_COUNT).quorumRound();
 
         for (int sequence = 600; sequence < 900; sequence += 10) {

@@ -54,7 +54,7 @@ final class ScriptedCluster {
 
     final ClusterKeys keys;
     final SimulatedCluster simulation;
-    private final SimulationContext context = SimulationContext.create(1, null);
+    private final SimulationContext context;
     private final Map<Integer, ByzantinePeer> byzantinePeers = new TreeMap<>();
     private final long[] roundLimits;
     private final NavigableMap<Long, NavigableMap<Integer, UnitHeader>> headersByRound = new TreeMap<>();
@@ -66,6 +66,7 @@ final class ScriptedCluster {
     ScriptedCluster(Consumer<ClusterScript> customizer) {
         ClusterScript script = new ClusterScript();
         customizer.accept(script);
+        context = SimulationContext.create(script.seed, null);
         keys = ClusterKeys.dealCluster(
                 script.suite, script.createParameters(), script.validatorCount, script.gatewayCount, context.random());
         roundLimits = new long[script.validatorCount + script.spareCount];

@@ -2,7 +2,6 @@ package org.nauset.consensus.creation;
 
 import com.google.common.math.LongMath;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -12,6 +11,7 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** Estimates each validator's clock from that in its newest unit, plus the monotonic time since then. */
@@ -22,9 +22,9 @@ final class PeerClocks {
      * @param arrivalOffsetMillis as if the unit had arrived without delay; never ahead of a correct clock
      * @param agreedOffsetMillis the same, but at most the own clock's before the arrival. So the last unit of a validator that
      *     stopped with a wrong clock confirms no later jump of the own clock
-     * @param roundOffsetMillis as if the unit had been created with the own unit of its round, which excludes a link's delay
+     * @param maxOffsetMillis as if the unit had been created with the own unit that it links; never behind a correct clock
      */
-    private record Sample(long round, long arrivalOffsetMillis, long agreedOffsetMillis, long roundOffsetMillis) {}
+    private record Sample(long round, long arrivalOffsetMillis, long agreedOffsetMillis, long maxOffsetMillis) {}
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -67,7 +67,7 @@ final class PeerClocks {
 
     /** Returns the latest time that a majority of the clocks may have reached, although some are slow or unknown. */
     long estimatePossibleMillis() {
-        return selectClockMillis(Sample::roundOffsetMillis, Long.MAX_VALUE, samples.length / 2 + 1);
+        return selectClockMillis(Sample::maxOffsetMillis, Long.MAX_VALUE, samples.length / 2 + 1);
     }
 
     /** Only a unit's first envelope may displace its clock frame. */
@@ -98,15 +98,24 @@ final class PeerClocks {
         AdmittedUnit source =
                 previous != null && previous.getClockMillis() > newest.getClockMillis() ? previous : newest;
         long receivedMillis = source.getArrival().receivedMillis();
-        Map.Entry<Long, Long> ownUnit =
-                createdMillis.ceilingEntry(source.getReference().round());
-        long roundMillis = ownUnit == null ? receivedMillis : Math.min(receivedMillis, ownUnit.getValue());
         // A liar's clock may be any long.
         long arrivalOffsetMillis = LongMath.saturatedSubtract(source.getClockMillis(), receivedMillis);
-        samples[creator] = new Sample(
-                round,
-                arrivalOffsetMillis,
-                Math.min(arrivalOffsetMillis, ownOffsetMillis),
-                LongMath.saturatedSubtract(source.getClockMillis(), roundMillis));
+        Long linkedMillis = findLinkedUnitMillis(source.getHeader());
+        long maxOffsetMillis = linkedMillis != null
+                ? LongMath.saturatedSubtract(source.getClockMillis(), linkedMillis)
+                : Math.max(arrivalOffsetMillis, sample == null ? Long.MAX_VALUE : sample.maxOffsetMillis());
+        samples[creator] =
+                new Sample(round, arrivalOffsetMillis, Math.min(arrivalOffsetMillis, ownOffsetMillis), maxOffsetMillis);
+    }
+
+    /** Returns the creation time of the own unit among header's parents, or null if this process has created none of them. */
+    private @Nullable Long findLinkedUnitMillis(UnitHeader header) {
+        return header.strongParentCreators().get(context.getOwnIndex())
+                ? createdMillis.get(header.round() - 1)
+                : header.weakParents().stream()
+                        .filter(parent -> parent.creator() == context.getOwnIndex())
+                        .findFirst()
+                        .map(parent -> createdMillis.get(parent.round()))
+                        .orElse(null);
     }
 }

@@ -25,8 +25,6 @@ import org.nauset.protocol.unit.UnitReference;
 public final class UnitClock {
     /** How far a timestamp may lead the majority's clocks. */
     private static final long MAX_LEAD_MILLIS = 1000;
-    /** Half of MAX_LEAD_MILLIS, because peers may create a round's units later than this validator. */
-    private static final long MAX_DRIFT_MILLIS = 500;
     /** How far a block's time may trail its envelopes: 1 s, less 50 ms for the difference between correct clocks. */
     private static final long MAX_LAG_MILLIS = 950;
     /**
@@ -37,6 +35,8 @@ public final class UnitClock {
 
     /** The longest delay of a connected validator: the transport's timeout, and the promised latency. */
     private static final long MAX_UNIT_DELAY_MILLIS = 3000;
+    /** The lag of block time that such a delay leaves, plus the age of a unit's parents. Waiting for more would delay finality. */
+    private static final long MAX_AWAITED_LAG_MILLIS = MAX_UNIT_DELAY_MILLIS - MAX_LEAD_MILLIS + 200;
     /** The difference between correct clocks. */
     private static final long MAX_SKEW_MILLIS = 50;
     /** From a unit's creation to its arrival, on a busy host. It is below MAX_LAG_MILLIS, so fresh ancestors cause no wait. */
@@ -107,7 +107,7 @@ public final class UnitClock {
         }
         long continuedMillis = Math.min(
                 LongMath.saturatedAdd(reachedOffsetMillis, nowMillis),
-                LongMath.saturatedAdd(peerClocks.estimatePossibleMillis(), MAX_DRIFT_MILLIS));
+                LongMath.saturatedAdd(peerClocks.estimatePossibleMillis(), MAX_SKEW_MILLIS));
         long confirmedMillis = LongMath.saturatedAdd(peerClocks.estimateConfirmedMillis(), MAX_LEAD_MILLIS);
         return Math.min(clockMillis, Math.max(continuedMillis, confirmedMillis));
     }
@@ -164,12 +164,14 @@ public final class UnitClock {
     }
 
     /**
-     * False if no majority is without a strong parent whose clock is below minClockMillis. If block time needs a majority's
-     * timestamps, they must be connected too. Otherwise a disconnected validator's old clock may limit timestamps that advance.
+     * False if no majority is both connected and without a strong parent whose clock is below minClockMillis. If block time
+     * advances without the disconnected validators, they count too while a short wait repairs its lag.
      */
     private boolean mayHaveCorrectMajority(long round, List<UnitReference> parents, long minClockMillis) {
         boolean countsDisconnected =
-                context.cluster().getCommittee().protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION;
+                context.cluster().getCommittee().protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION
+                        && peerClocks.estimateLatestMillis()
+                                <= history.selectBlockMillis(ancestorMillis) + MAX_AWAITED_LAG_MILLIS;
         BitSet creators = new BitSet();
         IntStream.range(0, ancestorMillis.length)
                 .filter(creator -> countsDisconnected

@@ -316,6 +316,39 @@ class BlockTimeTest {
         assertAllReceiptsAreTimely();
     }
 
+    /** No wait can repair a lag of 10 s. */
+    @Test
+    void outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction() {
+        submitAfterARestartBesideAStoppedValidator(10_000);
+
+        submitInstruction();
+        cluster.runFor(500);
+
+        assertThat(cluster.getStatus(0).nextPosition()).isEqualTo(2);
+    }
+
+    /** The stopped validator's last unit reaches validator 0 only after the partition. */
+    @ParameterizedTest
+    @ValueSource(longs = {60, 2000})
+    void lateUnitOfAStoppedValidatorAndAWrongClockMisdateNoInstruction(long stopMillis) {
+        startNewestVersion(4);
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        cluster.runFor(3000);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0 || delivery.recipient() == 0);
+        cluster.runFor(stopMillis);
+        cluster.stopValidator(2);
+        cluster.runFor(18_000);
+        cluster.dropDeliveries(_ -> false);
+
+        for (int index = 0; index < 20; index++) {
+            cluster.runFor(300);
+            submitToValidator(index % 2);
+        }
+        cluster.runFor(4000);
+
+        assertAllReceiptsAreTimely();
+    }
+
     @Test
     void silentValidatorAndWrongClockDelayAnInstructionByUnderThreeSeconds() {
         cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);

@@ -1,6 +1,7 @@
 package org.nauset.cli;
 
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.file.NetworkAddress;
 
 /** The options are invalid whatever the files and the cluster hold. The command exits with 2. */
 public final class UsageException extends RuntimeException {
@@ -8,6 +9,14 @@ public final class UsageException extends RuntimeException {
 
     public UsageException(String message) {
         super(message);
+    }
+
+    public static NetworkAddress parseAddressOption(String text) {
+        try {
+            return NetworkAddress.parse(text);
+        } catch (IllegalArgumentException exception) {
+            throw new UsageException(String.valueOf(exception.getMessage()));
+        }
     }
 
     /** Returns value. */

@@ -82,11 +82,15 @@ class BadInputTest {
                         runCommand("export", config, "--to=-1").assertFailure("to=-1"),
                         runCommand("export", config, "--from=2", "--to=1").assertFailure("from=2"),
                         runCommand("status", config, "--validator=-1").assertFailure("validator=-1"),
-                        runCommand("receipt", "get", config, "--gateway=xy", "--sequence=0")
-                                .assertFailure("gateway=xy"),
+                        runCommand("receipt", "fetch", config, "--gateway=xy", "--sequence=0")
+                                .assertFailure("gateway=xy; expected"),
+                        runCommand("gateway", "serve", config, "--state-dir=state", "--listen=nonsense")
+                                .assertFailure("expected host:port"),
+                        runCommand("reconfigure", "status", config, "--wait-for-epoch=-1")
+                                .assertFailure("wait_for_epoch=-1"),
                         runCommand("tail", "--config=absent.toml", "--from=0").assertFailure("absent.toml")))
                 .extracting(CommandResult::exitCode)
-                .containsExactly(2, 2, 2, 2, 2, 2, 2, 2, 1);
+                .containsExactly(2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1);
     }
 
     @Test

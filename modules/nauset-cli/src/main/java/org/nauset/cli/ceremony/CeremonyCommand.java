@@ -16,7 +16,6 @@ import org.nauset.cli.ceremony.dkg.Roster;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.JsonDocuments;
-import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import picocli.CommandLine.Command;
@@ -66,8 +65,8 @@ public final class CeremonyCommand {
                 options.getMemberDirectory(),
                 options.getExchange(),
                 name,
-                NetworkAddress.parse(peerAddress),
-                NetworkAddress.parse(clientAddress));
+                UsageException.parseAddressOption(peerAddress),
+                UsageException.parseAddressOption(clientAddress));
         printLine(new AnnouncementLine(name, publicKey));
         CeremonyOptions.printProgress("Wrote the announcement to %s. Back up %s, which holds secret keys."
                 .formatted(options.getExchange().getDirectory(DocumentKind.ANNOUNCEMENT), options.memberDirectory));
@@ -153,7 +152,7 @@ public final class CeremonyCommand {
                     String metricsAddress) {
         Bytes genesisDigest = digestOption.parseDigest();
         Participant participant = options.openParticipant();
-        participant.installValidator(genesisDigest, NetworkAddress.parse(metricsAddress));
+        participant.installValidator(genesisDigest, UsageException.parseAddressOption(metricsAddress));
         printLine(new InstallationLine(genesisDigest, participant.getMemberIndex()));
         CeremonyOptions.printProgress("Next, back up %s without data/, and run: nauset validator run --config %s"
                 .formatted(options.memberDirectory, options.memberDirectory.resolve("validator.toml")));

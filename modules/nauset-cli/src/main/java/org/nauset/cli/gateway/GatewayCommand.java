@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.UsageException;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -14,7 +15,6 @@ import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.JournalSettings;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.file.NetworkAddress;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,7 +89,7 @@ public final class GatewayCommand {
         ClientConfig config = ClientConfig.read(options.configOption.getFile());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
         try (GatewayServer server = new GatewayServer(
-                        NetworkAddress.parse(options.listenAddress),
+                        UsageException.parseAddressOption(options.listenAddress),
                         options.tlsFiles,
                         GatewayServer.MAX_CONNECTION_COUNT);
                 ClientContext context = ClientContext.open(config)) {

@@ -146,6 +146,7 @@ public final class ReconfigureCommand {
                             paramLabel = "S",
                             description = "The limit of that wait. Default: 120.")
                     int timeoutSeconds) {
+        UsageException.checkOptionRange("wait_for_epoch", expectedEpoch, 0, Integer.MAX_VALUE);
         Duration timeout = Duration.ofSeconds(
                 UsageException.checkOptionRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
         useClient(configOption, (client, _) -> {

@@ -22,7 +22,6 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.AnnouncementFile;
 import org.nauset.protocol.file.GenesisFile;
-import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
@@ -115,12 +114,13 @@ final class JoinCommand implements Runnable {
     @Override
     public void run() {
         if (memberKeyFile != null && newMemberKeyFile != null) {
-            throw new CommandException("expected only one of --member-key and --new-member-key");
+            throw new UsageException("expected only one of --member-key and --new-member-key");
         } else if (directory != null
                 && genesisFile != null
                 && memberIndex != null
                 && configFile == null
                 && !keepsValidatorKey) {
+            UsageException.checkOptionRange("index", memberIndex, 0, Integer.MAX_VALUE);
             writeAnnouncement(directory, createValidator(directory, GenesisFile.read(genesisFile), memberIndex));
         } else if (configFile != null
                 && directory == null
@@ -140,7 +140,7 @@ final class JoinCommand implements Runnable {
         MemberProfile profile = createProfile(index, current);
         Map<String, ?> settings = metricsAddress == null
                 ? Map.of()
-                : Map.of("metrics_listen_address", NetworkAddress.parse(metricsAddress));
+                : Map.of("metrics_listen_address", UsageException.parseAddressOption(metricsAddress));
         ValidatorJoin.checkNewDirectory(newDirectory, genesis);
         if (current == null && memberKeyFile == null && newMemberKeyFile == null) {
             newMemberKeyFile = newDirectory.resolve("member.key");
@@ -199,8 +199,9 @@ final class JoinCommand implements Runnable {
         return new MemberProfile(
                 index,
                 selectValue("--name", name, defaults.map(Member::name)),
-                NetworkAddress.parse(selectValue("--peer-address", peerAddress, defaults.map(Member::peerAddress))),
-                NetworkAddress.parse(
+                UsageException.parseAddressOption(
+                        selectValue("--peer-address", peerAddress, defaults.map(Member::peerAddress))),
+                UsageException.parseAddressOption(
                         selectValue("--client-address", clientAddress, defaults.map(Member::clientAddress))));
     }
 

@@ -388,8 +388,7 @@ public final class EpochRunner {
                                     Committee.NEWEST_PROTOCOL_VERSION));
         }
         EpochSecrets secrets = context.secrets();
-        secrets.recordEnteredEpoch(epoch.getNumber());
-        if (secrets.getEnteredEpoch() > epoch.getNumber()) {
+        if (secrets.recordEnteredEpoch(epoch.getNumber(), getNewestEpoch()) > epoch.getNumber()) {
             return new EpochSession.PreparedEpoch(cluster, null);
         }
         ValidatorKeys keys = secrets.findKeys(epoch, context.ownMemberIndex());

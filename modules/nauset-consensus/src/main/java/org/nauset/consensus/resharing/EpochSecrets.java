@@ -1,5 +1,6 @@
 package org.nauset.consensus.resharing;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -19,10 +20,14 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Member;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The secret keys of one validator in all epochs. Thread-safe; calls block on the {@link SecretStore}. */
 public final class EpochSecrets {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EpochSecrets.class);
     private static final String ENTERED_EPOCH_NAME = "entered-epoch";
+    private static final int DEALER_SEED_BYTES = 32;
     private static final String SHARES_ITEM = "shares";
     private static final Pattern VALIDATOR_KEY_NAME = Pattern.compile("validator-([0-9a-f]{64})");
 
@@ -47,7 +52,10 @@ public final class EpochSecrets {
         /** The seed is durable before its first use, so that the dealer repeats the same dealing after a restart. */
         Bytes loadDealerSeed() {
             Bytes seed = store.readSecret(prefix + "seed");
-            if (seed == null) {
+            // Anyone could compute the dealings of a truncated or zeroed seed, and from them the dealer's share.
+            if (seed == null
+                    || seed.getLength() != DEALER_SEED_BYTES
+                    || seed.equals(Bytes.wrap(new byte[DEALER_SEED_BYTES]))) {
                 seed = store.generateSeed();
                 store.writeSecret(prefix + "seed", seed);
             }
@@ -134,17 +142,42 @@ public final class EpochSecrets {
         return key;
     }
 
-    /** The newest epoch that this validator has entered. It never signs in an earlier one. */
-    public int getEnteredEpoch() {
-        Bytes encoded = store.readSecret(ENTERED_EPOCH_NAME);
-        return encoded == null ? 0 : ByteReader.decode(encoded, ByteReader::readInt);
+    /**
+     * Records epoch, and returns the newest one that this validator has entered. It never signs in an earlier one.
+     *
+     * @param newestKnownEpoch replaces a damaged record, because an epoch's proof is stored before the epoch is entered
+     */
+    public synchronized int recordEnteredEpoch(int epoch, int newestKnownEpoch) {
+        Bytes stored = store.readSecret(ENTERED_EPOCH_NAME);
+        int storedEpoch = stored == null ? 0 : decodeEnteredEpoch(stored);
+        if (storedEpoch < 0) {
+            LOGGER.warn(
+                    "file={} in the key directory is damaged; this validator signs in no epoch before epoch={}",
+                    ENTERED_EPOCH_NAME,
+                    newestKnownEpoch);
+        }
+        int enteredEpoch = Math.max(epoch, storedEpoch < 0 ? newestKnownEpoch : storedEpoch);
+        if (enteredEpoch > storedEpoch) {
+            store.writeSecret(ENTERED_EPOCH_NAME, encodeEnteredEpoch(enteredEpoch));
+        }
+        return enteredEpoch;
     }
 
-    public synchronized void recordEnteredEpoch(int epoch) {
-        if (epoch > getEnteredEpoch()) {
-            store.writeSecret(
-                    ENTERED_EPOCH_NAME, new ByteWriter().writeInt(epoch).toBytes());
+    private static Bytes encodeEnteredEpoch(int epoch) {
+        return new ByteWriter()
+                .writeInt(epoch)
+                .writeInt(Hashing.crc32c().hashInt(epoch).asInt())
+                .toBytes();
+    }
+
+    /** Returns a negative value for damage. Release 0.2.0 wrote no checksum, and never epoch 0. */
+    private static int decodeEnteredEpoch(Bytes stored) {
+        if (stored.getLength() < Integer.BYTES) {
+            return -1;
         }
+        int epoch = stored.toByteBuffer().getInt();
+        boolean isIntact = stored.getLength() == Integer.BYTES ? epoch > 0 : stored.equals(encodeEnteredEpoch(epoch));
+        return isIntact ? epoch : -1;
     }
 
     /** Shares are found by their public keys, because an epoch may keep those of an earlier one. */

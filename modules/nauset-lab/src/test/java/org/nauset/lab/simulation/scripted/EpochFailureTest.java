@@ -344,6 +344,55 @@ class EpochFailureTest {
         cluster.waitUntil("the erasure", () -> changes.listSecrets(3).equals(List.of("epoch-1-attempt-1-shares")));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void validatorWithADamagedEnteredEpochVotesAgain(boolean isEmpty) {
+        startCluster(_ -> {});
+        changes.activateVersion2();
+        changes.waitForVoters(3);
+        cluster.stopValidator(3);
+        SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
+        Bytes intactContent = store.readSecret("entered-epoch");
+        byte[] content = intactContent.toByteArray();
+        content[2] ^= 1;
+        store.writeSecret("entered-epoch", isEmpty ? Bytes.EMPTY : Bytes.wrap(content));
+
+        cluster.startValidator(3);
+
+        changes.waitForVoters(3);
+        assertThat(store.readSecret("entered-epoch")).isEqualTo(intactContent);
+    }
+
+    @Test
+    void enteredEpochWithoutAChecksumStillCounts() {
+        startCluster(_ -> {});
+        changes.activateVersion2();
+        changes.waitForVoters(3);
+        cluster.stopValidator(3);
+        cluster.getValidator(3).getSecretStore().writeSecret("entered-epoch", Bytes.parseHex("00000002"));
+
+        cluster.startValidator(3);
+        cluster.runFor(5000);
+        assertThat(cluster.getProcess(3).getEpochStatus().role()).isEqualTo(EpochStatus.Role.OBSERVING);
+
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 32})
+    void dealerReplacesAnEmptyOrZeroedSeed(int seedBytes) {
+        startCluster(_ -> {});
+        SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
+        Bytes damagedSeed = Bytes.wrap(new byte[seedBytes]);
+        store.writeSecret("epoch-1-attempt-1-seed", damagedSeed);
+
+        changes.submitProposal(proposal -> proposal);
+        changes.waitForPhase(ChangeState.Phase.PREPARING);
+
+        assertThat(store.readSecret("epoch-1-attempt-1-seed")).isNotNull().isNotEqualTo(damagedSeed);
+    }
+
     @Test
     void dataDirectoryWithoutItsEpochProofsNamesTheRemedy() {
         startCluster(_ -> {});

@@ -17,6 +17,8 @@ The model's limits are necessary conditions only, because it counts the outage. 
 for whole windows, and 81,332 instructions had no outcome 70 s after it; `GatewayRoutingTest.startsAColdClusterWhoseGatewaysAssignNumbers`
 is expected to fail. The pause's miss was not reproduced, and the simulator's rows have no start-up cost and only 50 instructions per second.
 
+Four real validators at 500/s on four busy cores, after a power loss of 2 s (one run): a quorum after 11.4 s, a p99 of 5.2 s and 199 refusals from that second on, and 1.4 s and none from 5 s later.
+
 **Cause.** Not the protocol's timers, as the simulator's rows show. The model misses with validators that are as slow as cold JVMs, while all
 gateways reconnect and resend.
 

@@ -67,5 +67,16 @@ By reading, liars can repeat it with further gateways; new enrolments cost three
 | Attested at once, and rounds of up to 1 s | 3,277 to 4,183 |
 | The detector also counts obsolete envelopes and registrations | Repeated enrolments: 2,391 to 5,883, from about 1,250 |
 
+Real processes show that onset too. Four validators and their load of 500/s shared four busy cores, which left each about 0.2 cores for verification, and one filled its units with 8,192 envelopes.
+One run each; every accepted instruction became final.
+
+| Flood | Commit | Worst window's p99 (s) | Median after 21 s (s) | Refused |
+|---|---|---|---|---|
+| `flood_enrolments` | Before the detector | 17.0 | 0.9 | 245 |
+| `flood_enrolments` | With it, which ignores enrolments; a busier machine | 19.4 | 0.8 | 569 |
+| `flood_instructions` | With it | 12.4 | 2.0 | 0 |
+
+Repeats of an enrolment are obsolete only once it is ordered, so each validator first checked about 25,000 of them.
+
 A design, not built: link a flooder's unit only once it is attested, and likewise any unit that
 descends from one. Such units would then use spare CPU time before their ordering, and no block would wait for them.

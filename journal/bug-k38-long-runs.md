@@ -18,4 +18,19 @@ cores with other work, and each validator used 0.25 cores. So the cluster was ov
 **Result.** The steady growth was garbage in the old generation, and the heap stayed below the 1 GiB of the promise check. One measurement of the live heap
 cannot exclude a slow leak: it had one `BlockRow` per block of the run (1.9 MB), and 4,550 TLS engines for 326 connections, which were not traced.
 
-**Not done.** The run has about 190,000 units, not millions. The 10-minute restart was not repeated with it.
+**Not done.** The run has about 190,000 units, not millions.
+
+## The 10-minute restart
+
+One run of `scenarios/one-machine/ten-minute-restart.json` on commit `08e37c3b`: four validators, 200 gateways and 2,000 instructions/s, with validator 0 killed for 600 s.
+All processes shared four cores of a machine whose load average was above 100.
+
+| Figure | Result |
+|---|---|
+| Offered, final, refused; violations | 1,620,904; 1,620,904; 0; 0 |
+| From the restart to its vote, and to the whole history | 4.0 s; 33 s, for 1.2 million missed entries |
+| Worst window's p99 during the outage, and after the restart | 1,419 ms; 470 ms |
+| The same before the kill, 30 s after a cold start | **3,969 ms** |
+| Largest live heap | 126 MB |
+
+This is a twentieth of the promised load, on a sixteenth of the validators.

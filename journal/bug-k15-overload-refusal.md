@@ -55,4 +55,4 @@ A slow validator thus gets new handshakes in place of working connections, and t
 
 **Failed attempt.** Three changes together: doubling the interval between replacements from the fifth, ending periods without receipts during a surge,
 and counting gaps fully above the usual rate. The model then refused 402 instructions within the share, where `GatewayRoutingTest` allows 340. They were not
-measured separately. The next step is the first alone, with a status timeout that grows while new connections are as slow as the old ones.
+measured separately. [A later fix](bug-handshake-collapse.md) limits those handshakes.

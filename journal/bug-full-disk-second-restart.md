@@ -15,4 +15,7 @@ The reserve is synced.
 
 **Test.** `StoreCrashTest.startsRepeatedlyOnADiskWithoutSpaceForAnIndex`, which failed without the fix.
 
+**A second tester** (a model) showed the same stop with a damaged index of a block file, which the first version left out.
+`startsOnADiskWithoutSpaceForTheDamagedIndexOfABlockFile` failed until it covered those too.
+
 **Cost.** Up to 64 MiB of heap on a full disk, and one scan of each such segment in a later process.

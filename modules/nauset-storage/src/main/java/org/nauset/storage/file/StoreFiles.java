@@ -205,16 +205,22 @@ public final class StoreFiles {
     }
 
     /**
-     * Like {@link #publishFile}, but a segment's index that would take over half of the free space stays in memory, so that reads,
+     * Like {@link #publishFile}, but an index that would take over half of the free space stays in memory, so that reads,
      * retention and starts continue on a full disk. A later process rebuilds it.
      */
     public long publishIndex(FileBuilder builder) throws IOException {
         Bytes content = builder.getContent();
         String path = formatPath(builder.getKind(), builder.getNumber());
-        if (dataKind == FileKind.SEGMENT
-                && disk.getFreeBytes() < 2L * content.getLength()
-                && unwrittenFiles.tryAddFile(path, content)) {
-            disk.deleteFile(path);
+        if (disk.getFreeBytes() < 2L * content.getLength() && unwrittenFiles.tryAddFile(path, content)) {
+            if (dataKind == FileKind.SEGMENT) {
+                disk.deleteFile(path);
+            } else {
+                // Block files are listed by their indexes, and an empty one counts as damaged.
+                try (DiskFile file = disk.openForWriting(path)) {
+                    file.truncate(0);
+                    file.sync();
+                }
+            }
             syncDirectoryOf(builder.getKind(), builder.getNumber());
         } else {
             publishFile(builder);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestLedger;
 import org.nauset.storage.TestStore;
+import org.nauset.storage.disk.DiskFile;
 
 /** The store's durability contract on a disk that reorders and drops unsynced writes. */
 class StoreCrashTest {
@@ -216,6 +218,27 @@ class StoreCrashTest {
         disk.setCapacityBytes(Long.MAX_VALUE);
         try (TestStore fixture = new TestStore(disk, settings)) {
             fixture.assertStored(1, lastHeight);
+        }
+    }
+
+    @Test
+    void startsOnADiskWithoutSpaceForTheDamagedIndexOfABlockFile() throws IOException {
+        StoreSettings settings = SETTINGS.withFileBlockCount(1000);
+        try (TestStore fixture = new TestStore(disk, settings)) {
+            fixture.installSnapshot(999);
+            fixture.backfillGaps();
+        }
+        try (DiskFile index = disk.openForWriting("history/00000000/000000000000.index")) {
+            assertThat(index.getSize()).isGreaterThan(30_000);
+            index.truncate(100);
+        }
+        disk.setCapacityBytes(disk.getUsedBytes() + 30_000);
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            try (TestStore fixture = new TestStore(disk, settings)) {
+                fixture.advanceTime(1000);
+                fixture.assertStored(1, 999);
+            }
         }
     }
 

@@ -11,12 +11,13 @@
 A continued time is no further ahead than the one that it continues, unless the monotonic clock drifts. A drifting host has both clocks wrong alike, so the peers'
 clocks must still limit it. Their units' arrival cannot tell a drift from a delay, but a unit was created after the own unit that it links, which bounds its clock from above.
 
-A second tester (a model) broke the first version twice, on real processes.
+A second tester (a model) broke the first version twice on real processes, and the second by reading.
 
 | Defect | Fix | Test |
 |---|---|---|
 | After one restart beside a stopped validator and a wrong clock, the median finality stayed at 4.5 s. Envelopes waited for a lag that no wait repairs | The limit of 2.2 s | `outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction` |
 | A stopped validator's last unit arrived after a partition, and held block time 18 s back. A unit counted as created with the own unit of its round | The linked unit | `lateUnitOfAStoppedValidatorAndAWrongClockMisdateNoInstruction` |
+| A majority's past jump stayed in the continued time. A stall loosens the bound, so a minority then moved block time ahead by its duration | The bound lowers the continued time for good | `pastJumpOfAMajorityLetsNoMinorityMoveBlockTimeAfterAStall` |
 
 | Rejected without building | Reason |
 |---|---|

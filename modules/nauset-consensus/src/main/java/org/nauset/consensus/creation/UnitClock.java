@@ -57,7 +57,7 @@ public final class UnitClock {
     /** The values that the causal bound has had, from the newest that is MAX_UNIT_DELAY_MILLIS old. */
     private final NavigableSet<Long> causalBoundsMillis = new TreeSet<>();
 
-    /** The latest of the own timestamps and block times, minus the monotonic time at which it was known. */
+    /** The latest own timestamp or block time that no clocks have refuted, minus the monotonic time at which it was known. */
     private long reachedOffsetMillis = Long.MIN_VALUE;
 
     private long previousRound;
@@ -105,9 +105,11 @@ public final class UnitClock {
                     previous.getHeader().timestampMillis(),
                     previous.getArrival().receivedMillis());
         }
-        long continuedMillis = Math.min(
-                LongMath.saturatedAdd(reachedOffsetMillis, nowMillis),
-                LongMath.saturatedAdd(peerClocks.estimatePossibleMillis(), MAX_SKEW_MILLIS));
+        // The limit is kept, because a later one is looser after a stall.
+        reachedOffsetMillis = Math.min(
+                reachedOffsetMillis,
+                LongMath.saturatedAdd(peerClocks.estimatePossibleMillis(), MAX_SKEW_MILLIS - nowMillis));
+        long continuedMillis = LongMath.saturatedAdd(reachedOffsetMillis, nowMillis);
         long confirmedMillis = LongMath.saturatedAdd(peerClocks.estimateConfirmedMillis(), MAX_LEAD_MILLIS);
         return Math.min(clockMillis, Math.max(continuedMillis, confirmedMillis));
     }

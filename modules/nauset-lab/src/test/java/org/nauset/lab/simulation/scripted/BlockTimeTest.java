@@ -232,6 +232,24 @@ class BlockTimeTest {
     }
 
     @Test
+    void pastJumpOfAMajorityLetsNoMinorityMoveBlockTimeAfterAStall() {
+        startNewestVersion(7);
+        List.of(3, 4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(10_000));
+        cluster.runFor(2000);
+        List.of(3, 4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(0));
+        cluster.runFor(15_000);
+        List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.pauseRounds();
+        cluster.runFor(8000);
+        cluster.resumeRounds();
+
+        long blockMillis =
+                cluster.waitForIdenticalBlocks(12).getLast().getHeader().timestampMillis();
+
+        assertThat(blockMillis).isLessThanOrEqualTo(getTrueMillis() + 1000);
+    }
+
+    @Test
     void epochThatStartsAheadOfAllClocksDelaysNoInstruction() {
         startNewestVersion(4);
         cluster.listRunningIndexes()

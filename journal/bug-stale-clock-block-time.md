@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | Of seven clocks, two stay a year ahead. A third validator stops with its clock ahead, and 20 s later a fourth clock jumps for 2 s. Every later receipt was dated a year ahead | The stopped validator's last clock counted for the whole epoch, so it completed a majority that never existed at one time. No release has this bug | A peer's clock counts only up to the own clock before its unit's arrival |
-| A clock is behind, and a validator with a delay of 2 s freezes. Receipts were dated up to 1,043 ms early; in the simulator 1,015 ms, and 1,815 ms with a delay of 2.8 s | The delay made its clock look 2 s behind, which limited the correct timestamps. Envelopes waited for that only while it was connected | In protocol version 3 they wait for a disconnected validator too, if the lag is at most 2.2 s |
+| A clock is behind, and a validator with a delay of 2 s freezes. Receipts were dated up to 1,043 ms early; in the simulator 1,015 ms, and 1,815 ms with a delay of 2.8 s | The delay made its clock look 2 s behind, which limited the correct timestamps. Envelopes waited for that only while it was connected | The next row's, which leaves no lag |
 | Beside a wrong clock, a delay of 4.8 s misdated receipts, and a restart beside a stopped validator stopped block time | Each timestamp needed the majority anew | Only a jump needs it. An own timestamp or a block's time continues with the monotonic clock |
 
 A continued time is no further ahead than the one that it continues, unless the monotonic clock drifts. A drifting host has both clocks wrong alike, so the peers'
@@ -15,7 +15,7 @@ A second tester (a model) broke the first version twice on real processes, and t
 
 | Defect | Fix | Test |
 |---|---|---|
-| After one restart beside a stopped validator and a wrong clock, the median finality stayed at 4.5 s. Envelopes waited for a lag that no wait repairs | The limit of 2.2 s | `outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction` |
+| After one restart beside a stopped validator and a wrong clock, the median finality stayed at 4.5 s. That version held envelopes for disconnected validators too. Limited to a lag of 2.2 s, it still gave 4.1 s, by inference because gateways fail over | That wait is removed | `outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction` |
 | A stopped validator's last unit arrived after a partition, and held block time 18 s back. A unit counted as created with the own unit of its round | The linked unit | `lateUnitOfAStoppedValidatorAndAWrongClockMisdateNoInstruction` |
 | A majority's past jump stayed in the continued time. A stall loosens the bound, so a minority then moved block time ahead by its duration | The bound lowers the continued time for good | `pastJumpOfAMajorityLetsNoMinorityMoveBlockTimeAfterAStall` |
 
@@ -26,11 +26,11 @@ A second tester (a model) broke the first version twice on real processes, and t
 | Store the monotonic time with a confirmed timestamp | It survives no reboot, and Java does not define it across processes |
 
 **What stays open** is the case of the previous entry's proof. After an outage of the validators with correct clocks, nothing but a majority can tell its duration
-from a jump of their clocks. Block time then advances, but lags by that duration.
+from a jump of their clocks. Block time then advances, but lags by that duration. If a slow validator completed that majority and then stops, its delay less 1 s remains as the lag.
 
 **Tests.** In `BlockTimeTest`, these failed without the fix: `clockOfAStoppedValidatorConfirmsNoLaterJump`, `slowValidatorThatDisconnectsAndWrongClockMisdateNoInstruction`,
 `restartBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction` and, from 4.8 s, `validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction`. That one has its case of 4 s again, and
-replaces the expected failure of 4.8 s. `timestampsFollowAMajorityOfClocksThatFallsBehind` guards the limit on drift. `epochThatStartsAheadOfAllClocksDelaysNoInstruction` failed with the first version, which took the epoch's start for a peer's clock. Two tests named `outageBeside...MisdatesNoInstruction` are expected failures.
+replaces the expected failure of 4.8 s. `timestampsFollowAMajorityOfClocksThatFallsBehind` guards the limit on drift. `epochThatStartsAheadOfAllClocksDelaysNoInstruction` failed with the first version, which took the epoch's start for a peer's clock. Three tests named `outage...MisdatesNoInstruction` are expected failures.
 
-**Cost.** After a restart of all, the time may jump one round later. While block time lags beside a stopped validator, envelopes wait up to about 1.3 s longer, and 0.8 s more at a validator whose clock is behind. A host whose
+**Cost.** After a restart of all, the time may jump one round later. A host whose
 monotonic clock drifts can lead by more than 1 s, if the majority links its units that much later, as in an idle cluster.

@@ -15,7 +15,6 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -35,8 +34,6 @@ public final class UnitClock {
 
     /** The longest delay of a connected validator: the transport's timeout, and the promised latency. */
     private static final long MAX_UNIT_DELAY_MILLIS = 3000;
-    /** The lag of block time that such a delay leaves, plus the age of a unit's parents. Waiting for more would delay finality. */
-    private static final long MAX_AWAITED_LAG_MILLIS = MAX_UNIT_DELAY_MILLIS - MAX_LEAD_MILLIS + 200;
     /** The difference between correct clocks. */
     private static final long MAX_SKEW_MILLIS = 50;
     /** From a unit's creation to its arrival, on a busy host. It is below MAX_LAG_MILLIS, so fresh ancestors cause no wait. */
@@ -165,19 +162,11 @@ public final class UnitClock {
                 : boundMillis;
     }
 
-    /**
-     * False if no majority is both connected and without a strong parent whose clock is below minClockMillis. If block time
-     * advances without the disconnected validators, they count too while a short wait repairs its lag.
-     */
+    /** False if no majority is both connected and without a strong parent whose clock is below minClockMillis. */
     private boolean mayHaveCorrectMajority(long round, List<UnitReference> parents, long minClockMillis) {
-        boolean countsDisconnected =
-                context.cluster().getCommittee().protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION
-                        && peerClocks.estimateLatestMillis()
-                                <= history.selectBlockMillis(ancestorMillis) + MAX_AWAITED_LAG_MILLIS;
         BitSet creators = new BitSet();
         IntStream.range(0, ancestorMillis.length)
-                .filter(creator -> countsDisconnected
-                        || creator == context.getOwnIndex()
+                .filter(creator -> creator == context.getOwnIndex()
                         || context.ports().network().getSendCapacityBytes(creator) > 0)
                 .forEach(creators::set);
         for (UnitReference reference : parents) {

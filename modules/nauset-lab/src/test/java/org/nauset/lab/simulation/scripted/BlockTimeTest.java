@@ -290,20 +290,21 @@ class BlockTimeTest {
 
     /** The transport disconnects a frozen validator after 3 s. */
     @ParameterizedTest
-    @CsvSource({"2000, false", "2800, false", "2000, true", "2800, true"})
-    void slowValidatorThatDisconnectsAndWrongClockMisdateNoInstruction(long delayMillis, boolean isSlowFromTheStart) {
+    @ValueSource(longs = {2000, 2800})
+    void slowValidatorThatDisconnectsAndWrongClockMisdateNoInstruction(long delayMillis) {
         startNewestVersion(4);
-        if (isSlowFromTheStart) {
-            restartAfterAnOutageBesideASlowValidator(delayMillis);
-        }
-        submitBesideASlowValidator(delayMillis, 0);
+        submitWhileASlowValidatorStops(delayMillis);
 
-        cluster.stopValidator(2);
-        for (int index = 0; index < 40; index++) {
-            cluster.runFor(250);
-            submitToValidator(index % 2 == 0 ? 0 : 3);
-        }
-        cluster.runFor(4000);
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "waiting for a stopped validator would break the latency promise (journal/bug-stale-clock-block-time.md)")
+    void outageBeforeASlowValidatorDisconnectsBesideAWrongClockMisdatesNoInstruction() {
+        startNewestVersion(4);
+        restartAfterAnOutageBesideASlowValidator(2800);
+        submitWhileASlowValidatorStops(2800);
 
         assertAllReceiptsAreTimely();
     }
@@ -334,10 +335,11 @@ class BlockTimeTest {
         assertAllReceiptsAreTimely();
     }
 
-    /** No wait can repair a lag of 10 s. */
-    @Test
-    void outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction() {
-        submitAfterARestartBesideAStoppedValidator(10_000);
+    /** The lag lasts, and so would a wait for it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1800, 10_000})
+    void outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction(long outageMillis) {
+        submitAfterARestartBesideAStoppedValidator(outageMillis);
 
         submitInstruction();
         cluster.runFor(500);
@@ -465,6 +467,17 @@ class BlockTimeTest {
             submitToValidator(index % 2 == 0 ? 0 : 3);
         }
         cluster.resumeRounds();
+        cluster.runFor(4000);
+    }
+
+    private void submitWhileASlowValidatorStops(long delayMillis) {
+        submitBesideASlowValidator(delayMillis, 0);
+
+        cluster.stopValidator(2);
+        for (int index = 0; index < 40; index++) {
+            cluster.runFor(250);
+            submitToValidator(index % 2 == 0 ? 0 : 3);
+        }
         cluster.runFor(4000);
     }
 

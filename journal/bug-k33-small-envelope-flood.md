@@ -13,7 +13,7 @@
 | Instructions that never become final | 45 | 1,923 | 3,019 |
 | The same, and no liar attests | 45 | Not run | **4,355** |
 
-That fix does not apply to the last two rows; [a second one](#signatures-that-are-not-obsolete) does. The fourth varies that much with the units' digests, which choose the verifiers.
+The fix does not apply to the last two rows. The fourth varies that much with the units' digests, which choose the verifiers.
 The enrolments first gave 12,879 ms, because two flooders had fenced themselves when a peer reported their own unit of a far future round.
 The lab's flooder now hides such reports from its core.
 
@@ -29,13 +29,19 @@ condition that the unit is not ordered yet; `orderedUnitThatIsReplayedFromTheLog
 
 **Cost.** One registry lookup per envelope on the consensus thread; not measured. A forged envelope that is obsolete no longer exposes its unit's creator.
 
-## Signatures that are not obsolete
+An independent reviewer (a model) found that this fix had replaced `FloodPacingTest`'s workload, and failed the original with 59 rounds against a limit of 40. Both workloads now run.
+Obsolete envelopes lengthen a round by 1 ms per 15, up to the same 256 ms as before, and a proven forger's no longer count. The newer workload is near its limit of six uncertified heights:
+it reached seven with one of eight seeds before this change, and with the test's seed while the two intervals were added. The larger one now applies.
+
+## Still open: signatures that are not obsolete
+
+`FinalityLatencyTest.meetsTheLatencyPromiseUnderAFloodOfInstructionsThatNoLiarAttests` is expected to fail.
 
 **Cause.** Traces of the fifth row showed two defects. Each validator paced its rounds by its own checks, so the lightly assigned ones and the liars outran the other
 verifiers, and units were ordered before their attestations. And miss scores grow by height, so in rounds of 500 ms the liars were still in most rings after 15 s.
 Either way every validator checked the whole flood, which takes 655 ms per round.
 
-**Fix.** `FloodDetector` finds the at most f creators whose units stand out. Two thirds of their envelopes count as unchecked at every validator, and no ring relies on them.
+**Reverted fix.** In commit `d3e85c4b`, a detector found the at most f creators whose units stand out. Two thirds of their envelopes counted as unchecked at every validator, and no ring relied on them.
 
 | p99 (ms) by seed | From 3 s after the first block | From the first block |
 |---|---|---|
@@ -43,25 +49,21 @@ Either way every validator checked the whole flood, which takes 655 ms per round
 | Only the pacing, six seeds | 2,553 to 3,617 | |
 | Both, eight seeds | 2,063 to 2,359 in six; 3,101 and 3,181 | 2,063 to 2,251 in three; 3,953 to 4,983 |
 
-**Test.** `FinalityLatencyTest.meetsTheLatencyPromiseUnderAFloodOfInstructionsThatNoLiarAttests` has three seeds, all of which failed without the fix. `FloodDetectorTest` covers honest loads.
+An independent reviewer (a model) then showed, in the simulator, that it also paced an honest load on at most f validators. A longer round holds more envelopes, so above 15,000 per second
+each round was longer than the last: at 24,000 on 4 of 16 validators, p99 rose from 0.9 to 4.3 s and throughput fell by 40%. That is worse than the flood.
+`SkewedLoadTest` fails on that commit. A next attempt must tell the two apart, for example by whether the busy creators attest.
 
-**Cost.** An honest creator that stands out that much lengthens the rounds by 1 ms per 15 of its envelopes, and gets a further verifier beside it in each ring. Not measured on hosts.
-
-An independent reviewer (a model) found that the first fix had replaced `FloodPacingTest`'s workload, and failed the original with 59 rounds against a limit of 40. Both workloads now run.
-Obsolete envelopes count as two thirds of a check, up to the same 256 ms as before, and a proven forger's no longer count.
-
-## Still open: gateways that are new
-
-Nobody can check an instruction before its gateway's enrolment is decided, so a flood's first three or four rounds have no attestations, and their checks wait behind those of newer units.
-That is the right column above, and probably its two misses on the left. `FinalityLatencyTest.meetsTheLatencyPromiseFromTheOnsetOfAFloodByNewGateways` is expected to fail.
+The detector also left the onset open. Nobody can check an instruction before its gateway's enrolment is decided, so a flood's first three or four rounds have no attestations, and their checks wait behind those of newer units.
+That is the right column above, and probably its two misses on the left.
 By reading, liars can repeat it with further gateways; new enrolments cost three times as much, and so may invalid signatures in units that a colluder links.
 
 | Failed attempt | p99 (ms) |
 |---|---|
-| Before the detector, one seed: a ring of verifiers with a stride from the digest | 4,363 |
+| Without the detector, one seed: a ring of verifiers with a stride from the digest | 4,363 |
 | The same: ordered units are checked before assigned ones that are one or three rounds newer | 17,199; 8,147 |
 | The same: 1 ms of round interval per 5 or 3 unchecked signatures, not 10; per 5, and up to 1 s | 3,617; 4,311; 3,225 |
-| From the first block, eight seeds: the simulator charges nothing for an envelope of an unknown gateway, as a real check would not | 2,763 to 8,879 |
+| Only the detector's rings, without its pacing; one seed | 22,335 |
+| With the detector, from the first block, eight seeds: the simulator charges nothing for an envelope of an unknown gateway, as a real check would not | 2,763 to 8,879 |
 | That, and a flooder's unit is attested at once | 2,307 to 7,395 |
 | That, and ordered units precede the flooders' assigned ones | 3,751 to 11,151 |
 | Attested at once, and rounds of up to 1 s | 3,277 to 4,183 |

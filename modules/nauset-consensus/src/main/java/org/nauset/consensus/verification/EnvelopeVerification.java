@@ -39,9 +39,9 @@ public final class EnvelopeVerification {
     private static final int MAX_OPEN_TASK_COUNT = 16;
     /** About a quarter of a second of one core. Above it, rounds slow to the speed of verification. */
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
-    /** While the flooders attest nothing, an honest validator checks up to this fraction of their envelopes. */
-    private static final double FLOOD_CHECK_FRACTION = 2.0 / 3;
-    /** Obsolete envelopes need no check, but are parsed and stored. Up to so many per round count as a flood: 256 ms. */
+    /** Obsolete envelopes need no check, but are parsed and stored. Each slows the rounds like this part of a check. */
+    private static final double CHECKS_PER_OBSOLETE_ENVELOPE = 2.0 / 3;
+    /** So many lengthen a round to 256 ms, which leaves the latency far below 3 s. */
     private static final int MAX_OBSOLETE_COUNT = 3840;
     /** Attestations are kept this many rounds below the certified height and above the highest round. */
     private static final int ATTESTATION_ROUNDS = 24;
@@ -55,7 +55,6 @@ public final class EnvelopeVerification {
     private final PeerOutbox outbox;
     private final CorePorts ports;
     private final AttestationTable attestations;
-    private final FloodDetector floods;
     private final VerifierAssignment assignment;
     private final SlotTable<UnitVerdicts> verdictsByUnit;
     private final Queue<UnitVerdicts> assignedQueue = new ArrayDeque<>();
@@ -86,8 +85,7 @@ public final class EnvelopeVerification {
         this.ports = ports;
         memberIndexes = committee.listMemberIndexes();
         attestations = new AttestationTable(committee);
-        floods = new FloodDetector(committee);
-        assignment = new VerifierAssignment(committee, settings.validatorIndex(), floods::isFlooder);
+        assignment = new VerifierAssignment(committee, settings.validatorIndex());
         orderedQueue = new PriorityQueue<>(Comparator.comparing(
                 verdicts -> verdicts.unit.getReference(),
                 Comparator.comparingLong(UnitReference::round).thenComparingInt(assignment::getOwnRank)));
@@ -99,7 +97,6 @@ public final class EnvelopeVerification {
         int creator = unit.getReference().creator();
         if (creator == settings.validatorIndex()) {
             obsoleteCount = 0;
-            floods.startRound();
         }
         if (unit.getEnvelopeCount() == 0) {
             return;
@@ -111,11 +108,6 @@ public final class EnvelopeVerification {
             return;
         }
         obsoleteCount = Math.min(obsoleteCount + skippedCount, MAX_OBSOLETE_COUNT);
-        // Repeated registrations become obsolete with their block, so longer rounds would only prolong their checks.
-        long registrationCount = graph.loadEnvelopes(unit).stream()
-                .filter(envelope -> envelope.getKind().isRegistration())
-                .count();
-        floods.recordUnit(creator, (int) Math.max(0, unit.getEnvelopeCount() - skippedCount - registrationCount));
         boolean isAssigned = !settings.tuning().sharesVerification()
                 || assignment.selectVerifiers(unit.getReference()).get(settings.validatorIndex());
         if (isAssigned && !verdicts.isAllValid() && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
@@ -193,12 +185,9 @@ public final class EnvelopeVerification {
         }
     }
 
-    /**
-     * The envelopes of assigned and of ordered units whose pass has not ended, and a verifier's part of a flood. Rounds that
-     * outran the other verifiers would order the flood before its attestations, and every validator would check all of it.
-     */
+    /** The envelopes of assigned and of ordered units whose pass has not ended, or a share of the newest obsolete ones if that is more. */
     public int getUncheckedCount() {
-        return uncheckedCount + (int) (FLOOD_CHECK_FRACTION * (floods.getFloodEnvelopeCount() + obsoleteCount));
+        return Math.max(uncheckedCount, (int) (CHECKS_PER_OBSOLETE_ENVELOPE * obsoleteCount));
     }
 
     public boolean isBacklogged() {

@@ -2,7 +2,6 @@ package org.nauset.consensus.verification;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -23,7 +22,6 @@ final class VerifierAssignment {
     private final int ownIndex;
     private final int validatorCount;
     private final int faultBound;
-    private final IntPredicate isFlooder;
     private final long[] activeUntilMillis;
     private final double[] missScores;
     /** Those that have attested since firstRecentMillis. */
@@ -35,10 +33,8 @@ final class VerifierAssignment {
 
     private double maxMissScore = Double.MAX_VALUE;
 
-    /** @param isFlooder miss scores grow by height, and so too slowly in the long rounds of a flood */
-    VerifierAssignment(Committee committee, int ownIndex, IntPredicate isFlooder) {
+    VerifierAssignment(Committee committee, int ownIndex) {
         this.ownIndex = ownIndex;
-        this.isFlooder = isFlooder;
         validatorCount = committee.getValidatorCount();
         faultBound = committee.getFaultBound();
         activeUntilMillis = new long[validatorCount];
@@ -91,9 +87,7 @@ final class VerifierAssignment {
         for (int offset = 0; offset < validatorCount && remainingCount > 0; offset++) {
             int index = (firstIndex + offset) % validatorCount;
             boolean isReliable = index == ownIndex
-                    || (activityMillis < activeUntilMillis[index]
-                            && missScores[index] <= maxMissScore
-                            && !isFlooder.test(index));
+                    || (activityMillis < activeUntilMillis[index] && missScores[index] <= maxMissScore);
             if (index != unit.creator() && isReliable) {
                 verifiers.set(index);
                 remainingCount--;

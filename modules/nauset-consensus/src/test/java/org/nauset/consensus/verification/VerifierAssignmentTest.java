@@ -19,9 +19,7 @@ class VerifierAssignmentTest {
 
     private final Random random = new Random(1);
     private final VerifierAssignment assignment = new VerifierAssignment(
-            DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, random).genesis().createCommittee(),
-            VALIDATOR_COUNT - 1,
-            _ -> false);
+            DealtCluster.dealLocalCluster(VALIDATOR_COUNT, 1, random).genesis().createCommittee(), VALIDATOR_COUNT - 1);
 
     @Test
     void replacesActiveValidatorsThatAttestNoAssignedUnit() {

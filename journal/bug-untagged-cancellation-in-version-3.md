@@ -15,11 +15,12 @@ cancellations, because a lost instance's withheld payment can still take a numbe
 version at height 200 did not identify a new cluster, because an idle one of 0.2.0 was upgraded below it. A tag on each number of a fence needs tags for the client library's resumed cancellations.
 
 A second tester (a model) showed that a new cluster's block version did not suffice either, if the activation followed the gateway's start.
-The journal now records a fence without tags.
+The journal now records a fence without tags. It also records its first fence tag, which a kill during the replay had made it forget
+(`interruptedReplayOfAFenceWithTagsRefusesNoKey`).
 
 **Test.** `StaleJournalContract.lostCancellationThatWasInFlightDuringTheActivationRefusesUnknownKeys` and
 `emptyJournalOnAnUpgradedClusterAcceptsNewKeysOnlyAfterAnInstanceWithTags`.
 
-**Cost.** Two columns. On an upgraded cluster, an empty journal refuses new keys if another program has recently used the gateway key.
+**Cost.** Three columns. On an upgraded cluster, an empty journal refuses new keys if another program has recently used the gateway key.
 
 **Limit.** On a cluster that started with version 3, the entries of an instance of 0.2.0 whose whole journal is lost count as another program's.

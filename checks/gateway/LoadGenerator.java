@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -36,6 +37,8 @@ import org.nauset.protocol.file.JsonDocuments;
  */
 public final class LoadGenerator {
     private static final int PAYLOAD_BYTES = 300;
+    private static final Pattern RETRIED_BODY = Pattern.compile("\"(status|error)\":\"(pending|overloaded|unavailable)\"");
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final long FAILED = Long.MAX_VALUE;
 
     record Summary(long finalCount, long measuredFailureCount, double p50Millis, double p99Millis, double maxMillis) {}
@@ -57,7 +60,17 @@ public final class LoadGenerator {
     record HttpSender(int port, String token, Deque<Connection> idleConnections) {
         record Connection(Socket socket, BufferedReader reader) {}
 
+        /** Repeats the request after 202, 429 and 503, as a caller must. */
         boolean sendPayment(String key) {
+            String body = sendRequest(key);
+            while (RETRIED_BODY.matcher(body).find()) {
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+                body = sendRequest(key);
+            }
+            return body.contains("\"status\":\"final\"");
+        }
+
+        private String sendRequest(String key) {
             try {
                 Connection connection = idleConnections.pollFirst();
                 if (connection == null) {
@@ -72,13 +85,13 @@ public final class LoadGenerator {
                 for (String line = connection.reader.readLine(); !line.isEmpty(); line = connection.reader.readLine()) {
                     isPersistent &= !line.equals("Connection: close");
                 }
-                boolean isFinal = connection.reader.readLine().contains("\"status\":\"final\"");
+                String body = connection.reader.readLine();
                 if (isPersistent) {
                     idleConnections.addFirst(connection);
                 } else {
                     connection.socket.close();
                 }
-                return isFinal;
+                return body;
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }

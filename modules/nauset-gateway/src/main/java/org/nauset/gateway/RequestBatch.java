@@ -133,10 +133,10 @@ final class RequestBatch {
         return new KeyBinding(request.key(), counters.nextSequence - 1, request.payloadDigest(), request.deadline());
     }
 
-    /** The reservation takes effect when an added row is final. Twice the backlog covers the rows that arrive until then. */
+    /** The reservation takes effect when an added row is final. Twice the backlog, at two numbers per key, covers the rows that arrive until then. */
     private void reserveSequences() {
         if (!addedKeys.isEmpty()) {
-            long count = Math.min(2L * table.getCount(), context.limits().maxPendingSpan());
+            long count = Math.min(4L * table.getCount(), context.limits().maxPendingSpan());
             counters.reservedEndSequence = Math.max(
                     counters.reservedEndSequence,
                     counters.nextSequence + Math.max(count, context.limits().minReservedCount()));

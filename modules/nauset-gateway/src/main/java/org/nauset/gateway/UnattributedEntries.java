@@ -22,7 +22,6 @@ final class UnattributedEntries {
 
     private final SessionContext context;
     private final JournalCounters counters;
-    private long firstSessionTagSequence = Long.MAX_VALUE;
 
     UnattributedEntries(SessionContext context, JournalCounters counters) {
         this.context = context;
@@ -44,7 +43,7 @@ final class UnattributedEntries {
         if (tagKind == Tags.Kind.KEY) {
             counters.firstTagSequence = leaf.sequence();
         } else if (tagKind == Tags.Kind.SESSION) {
-            firstSessionTagSequence = Math.min(firstSessionTagSequence, leaf.sequence());
+            counters.firstSessionTagSequence = Math.min(counters.firstSessionTagSequence, leaf.sequence());
         } else if (isForeign && tagKind == null && mayHaveKey(leaf)) {
             recordEntry(
                     leaf.ordinal(),
@@ -79,7 +78,7 @@ final class UnattributedEntries {
     }
 
     private boolean mayHaveKey(EntryLeaf leaf) {
-        if (Tags.isUntaggedCancellation(leaf) && leaf.sequence() > firstSessionTagSequence) {
+        if (Tags.isUntaggedCancellation(leaf) && leaf.sequence() > counters.firstSessionTagSequence) {
             // It is part of that fence, or its instance was lost before it could answer.
             return false;
         }

@@ -279,12 +279,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void emptyJournalOnAnUpgradedClusterAcceptsNewKeysOnlyAfterAnInstanceWithTags(boolean hasTags) throws Exception {
-        committees.lastUntaggedHeight = FakeCluster.waitForOutcome(
-                        cluster.openGateway(1).cancel(0))
-                .receipt()
-                .checkpoint()
-                .header()
-                .height();
+        markClusterAsUpgraded();
         if (hasTags) {
             DurableGateway first = openActiveGateway("a");
             payKeys(first, 0, 1);
@@ -295,6 +290,23 @@ abstract class StaleJournalContract extends GatewayFixture {
             FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(0));
             assertAmbiguous(openActiveGateway("empty"), 0);
         }
+    }
+
+    @Test
+    void interruptedReplayOfAFenceWithTagsRefusesNoKey() throws Exception {
+        markClusterAsUpgraded();
+        Gateway lost = cluster.openGateway(0);
+        FakeCluster.waitForOutcome(lost.cancel(
+                0,
+                createContext(getJournal("a"), cluster.getGatewayCredentials(0)).createFenceStartTag()));
+        setBehavior(Behavior.CENSOR);
+        DurableGateway interrupted = openFencingGateway("a");
+        waitUntil(() -> interrupted.getStatus().detail().endsWith("ordinal=1"));
+        lost.close();
+        endCensorship(interrupted);
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(2 * MAX_PENDING_SPAN));
+
+        payKeys(openActiveGateway("a"), 0, 1);
     }
 
     @Test
@@ -760,6 +772,15 @@ abstract class StaleJournalContract extends GatewayFixture {
     void interruptFence(String journalName) throws Exception {
         setBehavior(Behavior.CENSOR);
         endCensorship(openFencingGateway(journalName));
+    }
+
+    private void markClusterAsUpgraded() {
+        committees.lastUntaggedHeight = FakeCluster.waitForOutcome(
+                        cluster.openGateway(1).cancel(0))
+                .receipt()
+                .checkpoint()
+                .header()
+                .height();
     }
 
     private static long getHeight(DurableGateway gateway, String key) {

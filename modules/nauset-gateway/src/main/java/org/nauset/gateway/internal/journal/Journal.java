@@ -286,7 +286,8 @@ public final class Journal {
                         "UPDATE nauset_gateway SET next_sequence = ?, next_ordinal = ?, fence_end_sequence = ?, revocation = ?,"
                                 + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
                                 + " signable_end_sequence = ?, own_fence_end_sequence = ?, unattributed_millis = ?,"
-                                + " unattributed_ordinal = ?, first_tag_sequence = ?, has_untagged_session = ?, generation = ?"
+                                + " unattributed_ordinal = ?, first_tag_sequence = ?, first_session_tag_sequence = ?,"
+                                + " has_untagged_session = ?, generation = ?"
                                 + condition
                                 + " AND "
                                 + database.getDurabilityCondition()
@@ -305,6 +306,7 @@ public final class Journal {
                         counters.unattributedMillis,
                         counters.unattributedOrdinal,
                         counters.firstTagSequence,
+                        counters.firstSessionTagSequence,
                         counters.hasUntaggedSession,
                         random.nextLong(),
                         generation,
@@ -375,6 +377,7 @@ public final class Journal {
         counters.unattributedOrdinal = row.getLong("unattributed_ordinal");
         counters.firstTagSequence = row.getLong("first_tag_sequence");
         counters.hasUntaggedSession = row.getBoolean("has_untagged_session");
+        counters.firstSessionTagSequence = row.getLong("first_session_tag_sequence");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

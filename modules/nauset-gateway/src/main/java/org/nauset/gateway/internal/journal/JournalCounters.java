@@ -38,6 +38,9 @@ public final class JournalCounters {
     /** The lowest known sequence number of a key's tag, or Long.MAX_VALUE. */
     public long firstTagSequence;
 
+    /** The same for a fence's tag, if that is lower. */
+    public long firstSessionTagSequence;
+
     /** The receipt of the gateway's revocation. */
     public @Nullable Receipt revocation;
 }

@@ -43,6 +43,7 @@ public final class JournalSchema {
             "ALTER TABLE nauset_gateway ADD unattributed_millis BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD unattributed_ordinal BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD first_tag_sequence BIGINT NOT NULL DEFAULT " + Long.MAX_VALUE,
+            "ALTER TABLE nauset_gateway ADD first_session_tag_sequence BIGINT NOT NULL DEFAULT " + Long.MAX_VALUE,
             "ALTER TABLE nauset_gateway ADD has_untagged_session BOOLEAN NOT NULL DEFAULT FALSE",
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",

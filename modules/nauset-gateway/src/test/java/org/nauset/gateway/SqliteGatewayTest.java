@@ -21,6 +21,7 @@ import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 class SqliteGatewayTest extends DurableGatewayContract {
@@ -108,6 +109,32 @@ class SqliteGatewayTest extends DurableGatewayContract {
                         directory.resolve("a.lock").toString())
                 .start();
         assertThat(probe.getInputStream()).hasContent("held");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "before protocol version 3, equal fences and equal first keys give equal receipts",
+            withExceptions = AssertionError.class)
+    void journalsThatStartTogetherWithoutTagsPayOnce() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        setBehavior(Behavior.CENSOR);
+        List<DurableGateway> instances = List.of(openFencingGateway("a"), openFencingGateway("b"));
+        setBehavior(Behavior.HONEST);
+        instances.forEach(instance -> waitForPhase(instance, DurableStatus.Phase.ACTIVE));
+        setBehavior(Behavior.CENSOR);
+        instances.forEach(instance -> submitKeys(instance, 0, 1));
+        setBehavior(Behavior.HONEST);
+        instances.forEach(instance -> payAndCommitKeys(instance, 1));
+
+        setBehavior(Behavior.CENSOR);
+        List<DurableSubmission> firstRows = submitKeys(instances.get(0), 1, 1);
+        submitKeys(instances.get(1), 2, 1);
+        List<DurableSubmission> secondRows = submitKeys(instances.get(1), 1, 1);
+        instances.get(0).close();
+        endCensorship(instances.get(1));
+        releaseInstructions(firstRows, 1);
+        releaseInstructions(secondRows, 1);
+        assertThat(listOrderedPayloads()).doesNotHaveDuplicates();
     }
 
     @Test

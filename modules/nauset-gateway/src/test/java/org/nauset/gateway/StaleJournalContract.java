@@ -775,12 +775,13 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     private void markClusterAsUpgraded() {
-        committees.lastUntaggedHeight = FakeCluster.waitForOutcome(
-                        cluster.openGateway(1).cancel(0))
-                .receipt()
-                .checkpoint()
-                .header()
-                .height();
+        try (Gateway other = cluster.openGateway(1)) {
+            committees.lastUntaggedHeight = FakeCluster.waitForOutcome(other.cancel(0))
+                    .receipt()
+                    .checkpoint()
+                    .header()
+                    .height();
+        }
     }
 
     private static long getHeight(DurableGateway gateway, String key) {
@@ -794,7 +795,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     }
 
     /** Orders the same bytes as the envelopes that a validator could still hold. */
-    private void releaseInstructions(List<DurableSubmission> submissions, int firstIndex) {
+    void releaseInstructions(List<DurableSubmission> submissions, int firstIndex) {
         Gateway validator = cluster.openGateway(0);
         for (int index = 0; index < submissions.size(); index++) {
             FakeCluster.waitForOutcome(

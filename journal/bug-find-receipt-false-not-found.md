@@ -14,4 +14,7 @@ again, only validators that have certified that block.
 
 **Cost.** An absence takes a new block and two more connections to each validator, and is `UNAVAILABLE` while ordering is paused. A receipt that exists costs nothing more.
 
+**Second attempt.** An independent tester (a model) of this fix found that a revoked gateway got `REVOKED` instead of an absence, because it may not call `GetStatus`. Its absences now
+count from validators that have its revocation. `CurrentAnswerTest.provesAnAbsenceToARevokedGateway` failed without that.
+
 **Same mistake.** `NOT_ENROLLED` also trusts a quorum, but a key that no validator knows cannot ask for a new block. It is documented as retryable just after an enrolment.

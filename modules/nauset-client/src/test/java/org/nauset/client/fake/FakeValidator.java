@@ -125,8 +125,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** If true, GetReceipt and GetGateway know only the blocks up to the height of the last status. */
     public volatile boolean isAtReportedHeight;
 
-    /** Whether each ReadEntries call gets one more byte of the first block per second. */
-    public volatile boolean sendsEntriesByteByByte;
+    /** Unless 0, a ReadEntries call gets only the first block, in chunks of this size that are 3 s apart. */
+    public volatile int slowChunkBytes;
 
     /** How many of the next GetStatus calls fail. */
     public final AtomicInteger failingStatusCount = new AtomicInteger();
@@ -306,8 +306,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     .build()));
             return;
         }
-        if (sendsEntriesByteByByte) {
-            sendEntriesByteByByte(responses);
+        if (slowChunkBytes > 0) {
+            sendSlowChunks(responses);
             return;
         }
         AtomicInteger blockIndex = new AtomicInteger(behavior == Behavior.SKIP_FIRST ? 1 : 0);
@@ -412,6 +412,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ValidatorStatus> responses) {
+        if (behavior != Behavior.SILENT && CALLER.get().role() == CallerRole.GATEWAY && findCaller().isRevoked) {
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.REVOKED, "test")));
+            return;
+        }
         if (failingStatusCount.getAndDecrement() > 0) {
             responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.OVERLOADED, "test")));
             return;
@@ -506,21 +510,22 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         return !isAtReportedHeight || receipt.checkpoint().header().height() <= reportedHeight;
     }
 
-    private void sendEntriesByteByByte(StreamObserver<EntryChunk> responses) {
-        EntryChunk chunk = ApiMessages.encodeChunk(
-                ledger.getBlocks().stream()
-                        .filter(block -> !block.entries().isEmpty())
-                        .findFirst()
-                        .orElseThrow(),
-                0,
-                1);
+    private void sendSlowChunks(StreamObserver<EntryChunk> responses) {
+        CertifiedBlock block = ledger.getBlocks().stream()
+                .filter(candidate -> !candidate.entries().isEmpty())
+                .findFirst()
+                .orElseThrow();
+        EntryChunk whole = ApiMessages.encodeChunk(block, 0, block.entries().size());
+        int callsPerChunk = 3000 / FakeCluster.BLOCK_INTERVAL_MILLIS;
         AtomicInteger callCount = new AtomicInteger();
         addStream(responses, () -> {
             int callIndex = callCount.getAndIncrement();
-            if (callIndex % (1000 / FakeCluster.BLOCK_INTERVAL_MILLIS) == 0) {
+            int offset = callIndex / callsPerChunk * slowChunkBytes;
+            int totalBytes = whole.getEntries().size();
+            if (callIndex % callsPerChunk == 0 && offset < totalBytes) {
                 responses.onNext(EntryChunk.newBuilder()
-                        .setCheckpoint(callIndex == 0 ? chunk.getCheckpoint() : ByteString.EMPTY)
-                        .setEntries(chunk.getEntries().substring(0, 1))
+                        .setCheckpoint(offset == 0 ? whole.getCheckpoint() : ByteString.EMPTY)
+                        .setEntries(whole.getEntries().substring(offset, Math.min(totalBytes, offset + slowChunkBytes)))
                         .build());
             }
         });

@@ -43,6 +43,10 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         HANDSHAKE_QUEUE_FULL,
         /** Serves everything, except that a connection's status calls after the first time out. */
         STATUS_QUEUE_FULL,
+        /** Streams one receipt per 40 s, whose parts arrive steadily. */
+        SLOW_STREAM,
+        /** Sends parts of a message that never ends. */
+        ENDLESS_MESSAGE,
         /** Reports its entries, and streams none. */
         WITHHOLDING,
         PRUNED
@@ -54,6 +58,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
     private final List<Long> sentSequences = new ArrayList<>();
     private final Map<Long, Receipt> receiptsBySequence = new HashMap<>();
     private boolean isRevoked;
+    private int slowPartCount;
+    private int prunedCount;
     private final Map<Integer, Fault> faults = new HashMap<>();
 
     /** The connections with a lower number deliver nothing any more. */
@@ -89,6 +95,16 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
     /** One element per copy of an envelope. */
     public List<Long> listSentSequences() {
         return List.copyOf(sentSequences);
+    }
+
+    /** Validators with the fault PRUNED refuse the streams below this ordinal, and always those from 0. */
+    public void setPrunedCount(int prunedCount) {
+        this.prunedCount = prunedCount;
+    }
+
+    /** What all slow streams have sent; a receipt has 40 parts. */
+    public int getSlowPartCount() {
+        return slowPartCount;
     }
 
     public int getEntryCount() {
@@ -192,7 +208,11 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
         @Override
         public void startReceipts(long fromOrdinal) {
-            streamReceipts(++streamCount, (int) fromOrdinal);
+            if (getFault() == Fault.SLOW_STREAM || getFault() == Fault.ENDLESS_MESSAGE) {
+                streamSlowly(++streamCount, (int) fromOrdinal, 1);
+            } else {
+                streamReceipts(++streamCount, (int) fromOrdinal);
+            }
         }
 
         @Override
@@ -231,7 +251,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                                 || getFault() == Fault.CUT_OFF) {
                             return;
                         }
-                        if (getFault() == Fault.PRUNED && fromOrdinal == 0) {
+                        if (getFault() == Fault.PRUNED && fromOrdinal < Math.max(1, prunedCount)) {
                             listener.handleFailure(new ClientException(ErrorCode.PRUNED, "test"));
                             return;
                         }
@@ -240,6 +260,24 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                             listener.handleReceipts(List.of(receipts.get(ordinal)), ordinal + 1L);
                         }
                         streamReceipts(streamNumber, ordinal);
+                    },
+                    listener::handleFailure);
+        }
+
+        private void streamSlowly(int streamNumber, int ordinal, int partCount) {
+            scheduleReply(
+                    1000,
+                    () -> {
+                        if (streamNumber != streamCount || ordinal >= receipts.size()) {
+                            return;
+                        }
+                        slowPartCount++;
+                        listener.handleStreamProgress();
+                        boolean isComplete = partCount % 40 == 0 && getFault() == Fault.SLOW_STREAM;
+                        if (isComplete && !isClosed) {
+                            listener.handleReceipts(List.of(receipts.get(ordinal)), ordinal + 1L);
+                        }
+                        streamSlowly(streamNumber, ordinal + (isComplete ? 1 : 0), partCount + 1);
                     },
                     listener::handleFailure);
         }

@@ -255,6 +255,38 @@ class GatewayHistoryTest {
         assertThat(ports.getConnectionCount()).isEqualTo(7);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void streamsItsStartFromTheOnlyArchiveOverASlowLink(int archiveIndex) {
+        addPayments(0, 20);
+        ports.setPrunedCount(20);
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(Fault.SLOW_STREAM, archiveIndex, archiveIndex + 1);
+        List<Receipt> receipts = new ArrayList<>();
+        Gateway gateway = Gateway.open(
+                ports, GatewaySettings.DEFAULTS, new GatewayStart(0, 20, Map.of(), Set.of()), receipts::add);
+
+        ports.runUntil(1_000_000);
+
+        assertThat(gateway.waitForTermination()).isNotDone();
+        assertThat(receipts).hasSize(20);
+        assertThat(ports.getSlowPartCount()).isLessThanOrEqualTo(40 * 25);
+    }
+
+    @Test
+    void reportsAPrunedStartAlthoughMessagesNeverEnd() {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(Fault.ENDLESS_MESSAGE, 1, 6);
+        Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
+
+        // For each liar, 512 parts count on its link and 512 on the search's stream, and each takes a second.
+        ports.runUntil(5 * 2 * 512_000 + 60_000);
+
+        assertThat(gateway.waitForTermination())
+                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+    }
+
     @Test
     void backsOffAfterAFalsePruned() {
         ports.setFault(Fault.PRUNED, 0, 1);

@@ -102,6 +102,21 @@ class CurrentAnswerTest {
         }
     }
 
+    /** Validators refuse GetStatus to such a key. */
+    @ParameterizedTest
+    @EnumSource(names = {"HONEST", "SILENT", "LOW_HINT"})
+    void provesAnAbsenceToARevokedGateway(Behavior behavior) {
+        Credentials credentials = cluster.getGatewayCredentials(0);
+        new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0))
+                .revokeClient(credentials.getCaller().toIdentity(), FakeCluster.TIMEOUT);
+        cluster.getValidator(3).setBehavior(behavior);
+
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), credentials)) {
+            assertThat(client.findReceipt(1)).isPresent();
+            assertThat(client.findReceipt(2)).isEmpty();
+        }
+    }
+
     @Test
     void findsAClientThatAQuorumLacksAtFirst() {
         ClientIdentity identity = Credentials.create(CallerRole.GATEWAY, 1, new byte[32])

@@ -169,9 +169,26 @@ class EntryReaderTest {
     void reportsAPrunedPositionAlthoughOneValidatorSendsItByteByByte() {
         cluster.getLedger().certifiesEmptyBlocks = true;
         cluster.getValidators().subList(1, 4).forEach(validator -> validator.setFirstRetainedPosition(10));
-        cluster.getValidator(0).sendsEntriesByteByByte = true;
+        cluster.getValidator(0).slowChunkBytes = 1;
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
             assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+        }
+    }
+
+    /** The block takes 12 s. */
+    @Test
+    void readsFromTheOnlyArchiveOverASlowLink() throws IOException {
+        try (FakeCluster slowCluster = new FakeCluster(4, 1)) {
+            FakeCluster.waitForOutcome(slowCluster.openGateway(0).submit(Bytes.wrap(new byte[32 << 10])));
+            slowCluster.getLedger().certifiesEmptyBlocks = true;
+            slowCluster.getValidators().subList(1, 4).forEach(validator -> validator.setFirstRetainedPosition(1));
+            slowCluster.getValidator(0).slowChunkBytes = 8 << 10;
+
+            try (EntryReader reader =
+                    EntryReader.open(slowCluster.getContext(), slowCluster.getReaderCredentials(), 0)) {
+                assertThat(readEntries(reader, 1))
+                        .isEqualTo(slowCluster.getLedger().getEntries());
+            }
         }
     }
 

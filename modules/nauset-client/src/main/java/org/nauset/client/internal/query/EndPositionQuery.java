@@ -137,7 +137,7 @@ public final class EndPositionQuery {
         return CompletableFuture.runAsync(() -> {}, executor);
     }
 
-    private static ClientException createUnavailableError(ValidatorConnection connection, String message) {
+    static ClientException createUnavailableError(ValidatorConnection connection, String message) {
         return ClientException.createForValidator(
                 connection.getValidatorIndex(), ApiErrors.createError(ErrorCode.UNAVAILABLE, message));
     }
@@ -147,7 +147,7 @@ public final class EndPositionQuery {
             unansweredValidators.addAll(context.listValidators(credentials));
             unansweredValidators.forEach(this::connectValidator);
             // The last reply may be the one that reveals a new epoch, or the cause of the failure.
-            while (!unansweredValidators.isEmpty() || isQuorumPossible()) {
+            while (!isKeyRevoked() && (!unansweredValidators.isEmpty() || isQuorumPossible())) {
                 Reply reply = replies.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
                 if (computeRemainingTime().isNegative()
                         || context.getCommittee().epoch() != committee.epoch()) {
@@ -184,6 +184,12 @@ public final class EndPositionQuery {
                 connectValidator(index);
             }
         }
+    }
+
+    /** No later epoch undoes that. */
+    private boolean isKeyRevoked() {
+        ClientException conclusive = errors.findConclusiveError();
+        return conclusive != null && conclusive.getCode() == ErrorCode.REVOKED;
     }
 
     private boolean isQuorumPossible() {

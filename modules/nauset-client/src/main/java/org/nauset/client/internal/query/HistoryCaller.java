@@ -11,12 +11,18 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetGatewayStatusRequest;
+import org.nauset.protocol.grpc.NausetGrpc;
 
 /** Blocking lookups in which an absence counts only from validators that have every block from before the call. Thread-safe. */
 public final class HistoryCaller implements AutoCloseable {
     /** Enough to ask each of 150 validators. */
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
     /** Each has a connection of its own, and a validator accepts 32 per key, closing ones included. */
     private static final int MAX_CONCURRENT_QUERY_COUNT = 8;
 
@@ -63,7 +69,16 @@ public final class HistoryCaller implements AutoCloseable {
             if (error.getCode() != ErrorCode.NOT_FOUND) {
                 throw error;
             }
+        }
+        try {
             return callCurrentValidator(query);
+        } catch (ClientException error) {
+            if (error.getCode() != ErrorCode.REVOKED || credentials.getCaller().role() != CallerRole.GATEWAY) {
+                throw error;
+            }
+            // Such a key cannot ask for the end of the order, but its revocation is its last entry.
+            return callAnyValidator(
+                    connection -> checkRevocation(connection).thenCompose(status -> query.apply(connection)));
         }
     }
 
@@ -76,6 +91,21 @@ public final class HistoryCaller implements AutoCloseable {
     @Override
     public void close() {
         caller.close();
+    }
+
+    /** Fails unless the validator has the revocation of the caller, which is a gateway. */
+    private static CompletableFuture<GatewayStatus> checkRevocation(ValidatorConnection connection) {
+        return connection
+                .callUnary(
+                        NausetGrpc.getGetGatewayStatusMethod(),
+                        GetGatewayStatusRequest.getDefaultInstance(),
+                        STATUS_TIMEOUT)
+                .thenApply(status -> {
+                    if (!status.getIsRevoked()) {
+                        throw EndPositionQuery.createUnavailableError(connection, "it lacks the gateway's revocation");
+                    }
+                    return status;
+                });
     }
 
     private <T> T callAnyValidator(Function<ValidatorConnection, CompletableFuture<T>> query) {

@@ -36,6 +36,9 @@ public interface GatewayConnection {
         /** The receipt stream has advanced to endOrdinal, exclusive, without a gap. All receipts are of one block. */
         default void handleReceipts(List<Receipt> receipts, long endOrdinal) {}
 
+        /** Some kilobytes of the receipt stream have arrived, which may be an unverified part of a message. It must not call the connection. */
+        default void handleStreamProgress() {}
+
         /** The connection or one of its streams has ended, or the validator has sent invalid data. */
         default void handleFailure(ClientException error) {}
     }

@@ -1,15 +1,21 @@
 package org.nauset.client.internal.routing;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -28,6 +34,9 @@ final class RetentionSearch {
 
     private static final long MAX_RETRY_MILLIS = 3_600_000;
 
+    /** Per validator and ordinal, what counts as progress: the parts of two messages of the largest size. */
+    private static final int MAX_PART_COUNT = 4 * ApiMessages.TARGET_MESSAGE_BYTES / ValidatorConnection.PROGRESS_BYTES;
+
     private final GatewayPorts ports;
     private final ReceiptSources sources;
     private final Consumer<List<Receipt>> receiptHandler;
@@ -38,6 +47,12 @@ final class RetentionSearch {
 
     /** The validators whose links have answered PRUNED for this ordinal. */
     private final BitSet reportingValidators = new BitSet();
+
+    // A validator's index for each part that has arrived on its link, or on a stream of this search.
+    private final Multiset<Integer> linkParts = HashMultiset.create();
+    private final Multiset<Integer> streamParts = HashMultiset.create();
+    /** By validator index, when the last part that counts arrived on its link. */
+    private final Map<Integer, Long> linkProgressMillis = new HashMap<>();
 
     private long nextPassMillis = Long.MAX_VALUE;
     // Since the first pass of the present attempt began.
@@ -64,9 +79,16 @@ final class RetentionSearch {
         }
     }
 
+    /** On a slow link, one message takes longer than any timeout. */
+    void recordLinkProgress(int validatorIndex) {
+        if (linkParts.add(validatorIndex, 1) < MAX_PART_COUNT) {
+            linkProgressMillis.put(validatorIndex, ports.getMillis());
+        }
+    }
+
     @Nullable
     ClientException findPrunedError() {
-        return errors.findPrunedError();
+        return linkProgressMillis.keySet().stream().anyMatch(this::isLinkDelivering) ? null : errors.findPrunedError();
     }
 
     /** Returns when to call it again. */
@@ -96,11 +118,17 @@ final class RetentionSearch {
         unaskedValidators.clear();
     }
 
+    private boolean isLinkDelivering(int validatorIndex) {
+        return ports.getMillis() - linkProgressMillis.getOrDefault(validatorIndex, ClusterTiming.DISTANT_PAST)
+                < ErrorTally.ANSWER_TIMEOUT_MILLIS;
+    }
+
     private void schedulePass() {
         nextPassMillis = Math.min(nextPassMillis, ports.getMillis() + START_DELAY_MILLIS);
     }
 
     private void startPass() {
+        nextPassMillis = ports.getMillis() + PASS_DELAY_MILLIS;
         if (!errors.hasPrunedQuorum()) {
             errors.clear();
             prunedCount = 0;
@@ -112,7 +140,7 @@ final class RetentionSearch {
                         ports.getIdentity().memberIndex(),
                         new Random(ports.getRandom().nextLong()))
                 .stream()
-                .filter(index -> !errors.hasPrunedQuorum() || !errors.lacksData(index))
+                .filter(index -> !isLinkDelivering(index) && (!errors.hasPrunedQuorum() || !errors.lacksData(index)))
                 .forEach(unaskedValidators::add);
     }
 
@@ -155,6 +183,13 @@ final class RetentionSearch {
         }
 
         @Override
+        public void handleStreamProgress() {
+            if (streamParts.add(validatorIndex, 1) < MAX_PART_COUNT) {
+                deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            }
+        }
+
+        @Override
         public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
             if (endOrdinal <= sources.getNextOrdinal()) {
                 return;
@@ -163,7 +198,15 @@ final class RetentionSearch {
             streams.remove(this);
             close();
             errors.clear();
-            streams.add(this);
+            if (isLinkDelivering(validatorIndex)) {
+                // A second stream of the same receipts would halve the rate.
+                connection.close();
+                nextPassMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            } else {
+                streams.add(this);
+            }
+            linkParts.clear();
+            streamParts.clear();
             reportingValidators.clear();
             attemptCount = 0;
             deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;

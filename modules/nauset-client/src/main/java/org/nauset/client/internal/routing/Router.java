@@ -486,6 +486,14 @@ public final class Router {
         }
 
         @Override
+        public void handleStreamProgress() {
+            link.inputMillis = ports.getMillis();
+            if (retentionSearch != null) {
+                retentionSearch.recordLinkProgress(link.validatorIndex);
+            }
+        }
+
+        @Override
         public void handleFailure(ClientException error) {
             lastFailure = error;
             pool.closeFailedLink(link, error.getCode(), ports.getMillis());

@@ -236,11 +236,18 @@ final class GrpcGatewayConnection implements GatewayConnection {
 
         ReceiptStream(long fromOrdinal) {
             nextOrdinal = fromOrdinal;
-            call = connection.startStream(NausetGrpc.getWatchReceiptsMethod(), this::handleBatch, this::handleEnd);
+            call = connection.startStream(
+                    NausetGrpc.getWatchReceiptsMethod(), this::handleBatch, this::handleEnd, this::handleProgress);
             call.sendMessage(WatchReceiptsRequest.newBuilder()
                     .setFromOrdinal(fromOrdinal)
                     .build());
             call.halfClose();
+        }
+
+        private void handleProgress() {
+            if (equals(receiptStream)) {
+                listener.handleStreamProgress();
+            }
         }
 
         private void handleBatch(ReceiptBatch batch) {

@@ -3,6 +3,7 @@ package org.nauset.client.internal.transport;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
@@ -47,6 +48,9 @@ public final class ValidatorConnection implements AutoCloseable {
         CompletableFuture<?> handleEpoch(ValidatorConnection connection, int reportedEpoch, boolean isRefusal);
     }
 
+    /** Half of an HTTP/2 frame, so that each full one is progress. */
+    public static final int PROGRESS_BYTES = 8 << 10;
+
     private final int validatorIndex;
     private final ManagedChannel channel;
     private final Metadata callHeaders;
@@ -77,6 +81,33 @@ public final class ValidatorConnection implements AutoCloseable {
     public <Q, R> ClientCall<Q, R> startStream(
             MethodDescriptor<Q, R> method, Consumer<R> messageHandler, Consumer<ClientException> endHandler) {
         return startCall(method, CallOptions.DEFAULT, messageHandler, endHandler);
+    }
+
+    /** Also calls progressHandler whenever at least PROGRESS_BYTES more of the requested messages have arrived, complete or not. */
+    public <Q, R> ClientCall<Q, R> startStream(
+            MethodDescriptor<Q, R> method,
+            Consumer<R> messageHandler,
+            Consumer<ClientException> endHandler,
+            Runnable progressHandler) {
+        ClientStreamTracer tracer = new ClientStreamTracer() {
+            private long receivedBytes;
+
+            @Override
+            public void inboundWireSize(long sizeBytes) {
+                receivedBytes += sizeBytes;
+                if (receivedBytes >= PROGRESS_BYTES) {
+                    receivedBytes = 0;
+                    progressHandler.run();
+                }
+            }
+        };
+        CallOptions options = CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
+            @Override
+            public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+                return tracer;
+            }
+        });
+        return startCall(method, options, messageHandler, endHandler);
     }
 
     /**

@@ -28,8 +28,11 @@ final class EntryCall {
 
     private static final long MAX_PENDING_BYTES = 4 << 20;
 
-    /** An honest validator's chunks fill TARGET_MESSAGE_BYTES, so less than this without a block's end is no progress. */
-    private static final long MIN_PROGRESS_BYTES = ApiMessages.TARGET_MESSAGE_BYTES / 2;
+    /** An honest validator's chunks fill TARGET_MESSAGE_BYTES, so less than this without a block's end is no delivery. */
+    private static final long MIN_DELIVERY_BYTES = ApiMessages.TARGET_MESSAGE_BYTES / 2;
+    /** More parts than this without a delivery belong to no honest message. */
+    private static final long MAX_PART_COUNT =
+            (MIN_DELIVERY_BYTES + ApiMessages.MAX_MESSAGE_BYTES) / ValidatorConnection.PROGRESS_BYTES;
 
     private record PendingBlock(long sizeBytes, CompletableFuture<EntryBlock> result) {}
 
@@ -47,8 +50,9 @@ final class EntryCall {
     private @Nullable ClientException endError;
     private boolean isChunkRequested = true;
     private boolean hasNewEntries;
-    /** Since the last chunk that counted as progress. */
+    // Since the last chunk that counted as a delivery.
     private long receivedBytes;
+    private long partCount;
 
     private boolean hasDelivered;
     private boolean isPaused;
@@ -75,7 +79,8 @@ final class EntryCall {
         call = connection.startStream(
                 NausetGrpc.getReadEntriesMethod(),
                 chunk -> scheduleStep(() -> addChunk(chunk)),
-                error -> scheduleStep(() -> endError = error));
+                error -> scheduleStep(() -> endError = error),
+                this::recordPart);
         call.sendMessage(
                 ReadEntriesRequest.newBuilder().setFromPosition(fromPosition).build());
         call.halfClose();
@@ -91,7 +96,7 @@ final class EntryCall {
         return isChunkRequested ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNanos) : 0;
     }
 
-    /** Whether the validator has sent a block, or MIN_PROGRESS_BYTES of one. */
+    /** Whether the validator has sent a block, or some kilobytes of one. */
     boolean hasDelivered() {
         return hasDelivered;
     }
@@ -140,14 +145,25 @@ final class EntryCall {
         }
     }
 
+    /** On a slow link, one chunk takes longer than any timeout. */
+    private void recordPart() {
+        if (++partCount <= MAX_PART_COUNT) {
+            waitStartNanos = System.nanoTime();
+            hasDelivered = true;
+        }
+    }
+
     private void addChunk(EntryChunk chunk) {
         isChunkRequested = false;
         BlockAssembler.EncodedBlock encoded = assembler.addChunk(chunk);
         boolean isPartial = assembler.getCheckpoint() != null;
         receivedBytes += isPartial ? chunk.getEntries().size() : 0;
-        hasNewEntries = encoded != null || receivedBytes >= MIN_PROGRESS_BYTES;
-        receivedBytes = hasNewEntries ? 0 : receivedBytes;
-        hasDelivered = hasDelivered || hasNewEntries;
+        hasNewEntries = encoded != null || receivedBytes >= MIN_DELIVERY_BYTES;
+        if (hasNewEntries) {
+            receivedBytes = 0;
+            partCount = 0;
+            hasDelivered = true;
+        }
         Checkpoint checkpoint = assembler.getCheckpoint();
         if (encoded != null) {
             CompletableFuture<EntryBlock> block = CompletableFuture.supplyAsync(

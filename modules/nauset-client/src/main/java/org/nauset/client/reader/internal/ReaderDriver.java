@@ -205,19 +205,10 @@ public final class ReaderDriver implements AutoCloseable {
         }
     }
 
-    /**
-     * The stream's share of its silence, because all streams share the reader's link. A pinned reader's indexes are not those of
-     * validators, but its first PRUNED is conclusive.
-     */
+    /** A pinned reader's indexes are not those of validators, but its first PRUNED is conclusive. */
     private long findSilenceMillis(int validatorIndex) {
         EntryCall call = calls.get(validatorIndex);
-        if (call == null) {
-            return -1;
-        }
-        long streamCount = calls.keySet().stream()
-                .filter(index -> !errors.hasPrunedAnswer(index))
-                .count();
-        return call.getSilenceMillis() / Math.max(1, streamCount);
+        return call == null ? -1 : call.getSilenceMillis();
     }
 
     private int countPreferred() {

@@ -18,4 +18,4 @@
 **Test.** `SaturatedClusterTest` and `HandshakeTimeoutTest`; all four cases failed without the fix. In 300 simulated seconds, a gateway made 134 handshakes in a stalled cluster and 90 with full
 queues; the limits are 45 and 30.
 
-**Cost.** After validators have closed its queued handshakes, a gateway connects up to 24 s later. A gateway whose first six replacements all censor finds the next ones more slowly.
+**Cost.** After validators have closed its queued handshakes, a gateway connects up to 24 s later. A gateway whose first six replacements all censor finds the next ones more slowly. A proxy that accepts a connection and then forwards nothing holds it for 35 s instead of 10 s.

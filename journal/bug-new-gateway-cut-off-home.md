@@ -12,3 +12,6 @@ its resumed payment to the same validator before that link was ready, and waited
 **Test.** `SilentLinkTest.getsReceiptsInTimeAlthoughItsFirstValidatorsAreCutOff`; five of its seven cases failed without the fix.
 
 **Cost.** Two more handshakes for a gateway that starts during a pause, and one more copy of its resumed payments.
+
+**Same mistake.** That tester also saw a repeated final number take 4.7 to 7.3 s beside frozen validators, because its lookup waited 5 s for each. After 1 s without a reply, it now moves to the
+gateway's primary validator. `SilentLinkTest.findsTheReceiptOfARepeatedNumberInTimeAlthoughTheFirstValidatorsAreFrozen` failed without that.

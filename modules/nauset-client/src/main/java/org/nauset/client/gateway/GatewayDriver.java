@@ -316,6 +316,11 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         }
     }
 
+    @Override
+    public int getPrimaryIndex() {
+        return routerStatistics.primaryValidatorIndex();
+    }
+
     private void pollEpoch() {
         if (!isClosed.get()) {
             router.pollEpoch();

@@ -32,6 +32,9 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         /** An honest validator that has the gateway's revocation has no entry with this number. */
         void handleUnusedSequence(long sequence);
 
+        /** The validator that gets the gateway's envelopes, or -1. */
+        int getPrimaryIndex();
+
         /** The owner must call {@link ReceiptLookups#runStep}. */
         void handleEvent();
     }
@@ -44,6 +47,8 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     private static final long RETRY_DELAY_MILLIS = 100;
 
     private static final long STATUS_TIMEOUT_MILLIS = 3000;
+    /** After this time without any reply on a new connection, the lookups move to the gateway's primary validator. */
+    private static final long HEDGE_DELAY_MILLIS = 1000;
 
     /** What validators have answered for one sequence number. */
     private static final class Evidence {
@@ -73,6 +78,10 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     private int openCount;
     private boolean needsNextValidator;
     private long roundEndMillis;
+    /** Long.MAX_VALUE unless the connection has yet to reply. */
+    private long hedgeMillis = Long.MAX_VALUE;
+    /** Once per series of lookups, so that a primary that denies them cannot keep them from the other validators. */
+    private boolean hasHedged;
 
     /** The ordinal of the gateway's revocation, or -1. */
     private long revocationOrdinal = -1;
@@ -126,10 +135,16 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         if (nowMillis >= statusDeadlineMillis) {
             leaveValidator();
         }
+        int primaryIndex = listener.getPrimaryIndex();
+        if (nowMillis >= hedgeMillis && primaryIndex >= 0 && primaryIndex != validatorIndex) {
+            hasHedged = true;
+            selectValidator(primaryIndex, nowMillis);
+        }
         if (openCount > 0 || statusDeadlineMillis != Long.MAX_VALUE) {
-            return statusDeadlineMillis;
+            return hedgeMillis > nowMillis ? Math.min(hedgeMillis, statusDeadlineMillis) : statusDeadlineMillis;
         }
         if (lookups.isEmpty()) {
+            hasHedged = false;
             if (nowMillis - roundEndMillis >= IDLE_MILLIS) {
                 close();
             }
@@ -141,7 +156,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
             if (nowMillis - roundEndMillis < RETRY_DELAY_MILLIS && nowMillis >= roundEndMillis) {
                 return roundEndMillis + RETRY_DELAY_MILLIS;
             }
-            selectNextValidator(nowMillis);
+            selectValidator(ports.getDirectory().findSuccessor(validatorIndex), nowMillis);
         }
         return startRound(nowMillis);
     }
@@ -153,6 +168,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
             connection = null;
         }
         openCount = 0;
+        hedgeMillis = Long.MAX_VALUE;
         hasRevocation = false;
         statusDeadlineMillis = Long.MAX_VALUE;
     }
@@ -190,10 +206,10 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         roundEndMillis = ports.getMillis();
     }
 
-    private void selectNextValidator(long nowMillis) {
+    private void selectValidator(int nextIndex, long nowMillis) {
         close();
         needsNextValidator = false;
-        validatorIndex = ports.getDirectory().findSuccessor(validatorIndex);
+        validatorIndex = nextIndex;
         roundEndMillis = nowMillis;
         queuedSequences.clear();
         lookups.forEach((sequence, evidence) -> {
@@ -210,6 +226,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         }
         if (connection == null) {
             connection = ports.openConnection(validatorIndex, this);
+            hedgeMillis = hasHedged || revocationOrdinal >= 0 ? Long.MAX_VALUE : nowMillis + HEDGE_DELAY_MILLIS;
         }
         if (revocationOrdinal >= 0 && !hasRevocation) {
             statusDeadlineMillis = nowMillis + STATUS_TIMEOUT_MILLIS;
@@ -227,11 +244,12 @@ final class ReceiptLookups implements GatewayConnection.Listener {
                     }),
                     error -> endLookup(() -> recordError(sequence, error)));
         }
-        return Long.MAX_VALUE;
+        return hedgeMillis;
     }
 
     private void endLookup(Runnable resultHandler) {
         openCount--;
+        hedgeMillis = Long.MAX_VALUE;
         roundEndMillis = ports.getMillis();
         resultHandler.run();
         listener.handleEvent();

@@ -280,8 +280,10 @@ class GatewayHistoryTest {
         ports.setFault(Fault.ENDLESS_MESSAGE, 1, 6);
         Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
 
-        // For each liar, 512 parts count on its link and 512 on the search's stream, and each takes a second.
-        ports.runUntil(5 * 2 * 512_000 + 60_000);
+        // For each liar, 512 parts count on its link and 512 on the search's stream, each for up to 10 s.
+        while (!gateway.waitForTermination().isDone() && ports.getMillis() < 5 * 2 * 512 * 10_000) {
+            ports.runUntil(ports.getMillis() + 100_000);
+        }
 
         assertThat(gateway.waitForTermination())
                 .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);

@@ -93,6 +93,7 @@ final class RetentionSearch {
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
+        errors.removeExpiredErrors();
         for (Stream stream : List.copyOf(streams)) {
             if (nowMillis >= stream.deadlineMillis) {
                 endStream(

@@ -56,15 +56,20 @@ public final class ErrorTally {
 
     public void addError(int validatorIndex, ClientException error) {
         long nowMillis = clockMillis.getAsLong();
-        long lifetimeMillis = Math.max(
-                MIN_ERROR_LIFETIME_MILLIS,
-                ERROR_LIFETIME_MILLIS_PER_VALIDATOR * committee.get().getValidatorCount());
-        failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > lifetimeMillis);
+        removeExpiredErrors();
         if (!hasPrunedQuorum()) {
             lateStreamFailures.clear();
             answerDeadlineMillis = nowMillis + ANSWER_TIMEOUT_MILLIS;
         }
         failures.put(validatorIndex, new Failure(error, nowMillis));
+    }
+
+    public void removeExpiredErrors() {
+        long nowMillis = clockMillis.getAsLong();
+        long lifetimeMillis = Math.max(
+                MIN_ERROR_LIFETIME_MILLIS,
+                ERROR_LIFETIME_MILLIS_PER_VALIDATOR * committee.get().getValidatorCount());
+        failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > lifetimeMillis);
     }
 
     /** Once a quorum has answered PRUNED, a validator fails by showing that it lags, or by a stream that delivers nothing. */

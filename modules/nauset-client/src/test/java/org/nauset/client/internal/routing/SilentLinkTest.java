@@ -18,6 +18,7 @@ import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Submission;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
 
 /** Connections that neither answer nor fail, in simulated time. */
 class SilentLinkTest {
@@ -70,6 +71,20 @@ class SilentLinkTest {
         }
 
         assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
+    }
+
+    @Test
+    void findsTheReceiptOfARepeatedNumberInTimeAlthoughTheFirstValidatorsAreFrozen() {
+        gateway.close();
+        ports.addEntry(EntryKind.INSTRUCTION, 0, Bytes.EMPTY);
+        ports.setFault(Fault.FROZEN, 0, 3);
+        Gateway restarted = Gateway.open(
+                ports, GatewaySettings.DEFAULTS, new GatewayStart(1, 1, Map.of(), Set.of()), receipt -> {});
+
+        Submission submission = restarted.submit(0, Bytes.EMPTY);
+        ports.runUntil(3000);
+
+        assertThat(submission.outcome()).isDone();
     }
 
     @Test

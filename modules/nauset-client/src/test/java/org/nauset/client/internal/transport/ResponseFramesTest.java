@@ -41,6 +41,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** A lying validator writes the HTTP/2 frames of its response to one GetStatus call. */
@@ -121,6 +122,25 @@ class ResponseFramesTest {
         assertThat(reply).isNotDone();
         assertThat(allocator.pinnedDirectMemory() + allocator.pinnedHeapMemory() - startBytes)
                 .isLessThanOrEqualTo(1 << 20);
+    }
+
+    @Test
+    void reportsTheProgressOfAnIncompleteMessage() throws Exception {
+        CompletableFuture<Boolean> progress = new CompletableFuture<>();
+        connection
+                .startStream(NausetGrpc.getReadEntriesMethod(), chunk -> {}, error -> {}, () -> progress.complete(true))
+                .halfClose();
+        streamId = readUntil(Http2FrameTypes.HEADERS);
+        writeHeaders(createHeaders(), 0);
+        writeRecord(
+                encodeData(ByteBuffer.allocate(5).put((byte) 0).putInt(1 << 20).array()));
+        writeRecord(encodeData(new byte[ValidatorConnection.PROGRESS_BYTES - 1]));
+        exchangePing();
+        assertThat(progress).isNotDone();
+
+        writeRecord(encodeData(new byte[1]));
+
+        assertThat(progress).succeedsWithin(FakeCluster.TIMEOUT);
     }
 
     /** No flow control limits them, and gRPC keeps an object for them. */

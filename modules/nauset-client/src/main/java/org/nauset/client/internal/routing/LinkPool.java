@@ -7,6 +7,7 @@ import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +114,9 @@ final class LinkPool {
 
     /** Since envelopes were last on time. */
     private int replacementCount;
-    /** The handshakes that validators have closed in their queues, since the gateway last had a link. */
+    /** The validators whose last handshake expired in their queue, since the gateway last had a link. */
+    private final BitSet saturatedValidators = new BitSet();
+    /** The further expiries while more than f validators are saturated, which liars alone cannot cause. */
     private int expiredHandshakeCount;
 
     private boolean hasHadInclusion;
@@ -229,6 +232,7 @@ final class LinkPool {
 
     void recordStatus(Link link, long nowMillis) {
         link.recordStatus(nowMillis);
+        saturatedValidators.clear();
         if (expiredHandshakeCount > 0) {
             expiredHandshakeCount = 0;
             nextConnectMillis = Math.min(nextConnectMillis, nowMillis);
@@ -296,7 +300,11 @@ final class LinkPool {
         if (link.validatorIndex == homeIndex) {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);
         }
-        if (isExpiredHandshake(link, nowMillis)) {
+        boolean isExpired = isExpiredHandshake(link, nowMillis);
+        saturatedValidators.set(link.validatorIndex, isExpired);
+        if (saturatedValidators.cardinality() <= directory.getCommittee().getFaultBound()) {
+            expiredHandshakeCount = 0;
+        } else if (isExpired) {
             // The queues must shrink until a handshake fits into the validators' timeout.
             nextConnectMillis = nowMillis + drawReplacementDelay(expiredHandshakeCount++);
             nextHomeMillis = Math.max(nextHomeMillis, nextConnectMillis);
@@ -426,7 +434,10 @@ final class LinkPool {
     /** Cold validators finish few handshakes per second, so those go first to the gateways with the most envelopes. */
     private int computeHandshakeAllowance(long nowMillis) {
         if (expiredHandshakeCount > 0) {
-            return 1 - countConnecting(QUEUED_HANDSHAKE_MILLIS * 3 / 2, nowMillis);
+            // Home has its own schedule, and must not keep the others from being tried.
+            return 1
+                    - countLinks(link -> link.validatorIndex != homeIndex
+                            && nowMillis - link.getStateMillis() < QUEUED_HANDSHAKE_MILLIS * 3 / 2);
         }
         long hedgeMillis = maxHandshakeCount > 1 ? BACKLOG_HANDSHAKE_HEDGE_MILLIS : HANDSHAKE_HEDGE_MILLIS;
         int attemptCount = Math.max(1, countConnecting(Long.MAX_VALUE, nowMillis) / maxHandshakeCount);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Gateway;
@@ -42,6 +44,20 @@ class SaturatedClusterTest {
         ports.setFault(Fault.NONE, 0, 16);
         // A queued handshake, the longest backoff, and a receipt.
         ports.runUntil(360_000 + 10_000 + 24_000 + 1000);
+        assertThat(submission.outcome()).isDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 30_000, 40_000, 50_000, 60_000})
+    void reconnectsSoonAfterAnOutageInWhichItsHomeClosesQueuedHandshakes(int outageMillis) {
+        ports.setFault(Fault.DOWN, 0, 16);
+        ports.setFault(Fault.HANDSHAKE_QUEUE_FULL, 0, 1);
+        Submission submission = gateway.submit(0, Bytes.EMPTY);
+        ports.runUntil(outageMillis);
+
+        ports.setFault(Fault.NONE, 1, 16);
+        ports.runUntil(outageMillis + 3000L);
+
         assertThat(submission.outcome()).isDone();
     }
 

@@ -31,3 +31,6 @@ numbers and a limit of 3,500. The difference is about one ordering by cold valid
 | That, with nonces in one of two units, or one of four under a backlog | 3,500 to 3,990 |
 
 Signing while the proof is pending cannot work: a liar can order the envelope before the nonce, and its receipt then cannot be told from an earlier process's.
+
+**The end of an epoch.** An independent tester (a model) saw a first `submit(payload)` take 30 s when its nonce's unit was discarded. With the request repeated every 2.5 s, that script's 693 starts across
+two changes all took under 3 s, except five in the cold process's first moment, with up to 3.6 s.

@@ -13,4 +13,6 @@ Validators that are starting have refused connections before, and keep the slow 
 
 **Cost.** Up to seven handshakes per new gateway if validators accept connections but are slow to answer.
 
-**Reproduction.** It failed six of six runs on three saturated cores, with 7 to 40 s. On twelve cores of its own it passed three of three, with at most 2.1 s.
+**Reproduction.** It failed six of six runs on three saturated cores, with 7 to 40 s. On twelve cores of its own it passed three of three, with at most 2.1 s. With freshness proofs and the
+[fix for handshakes](bug-handshake-collapse.md), it passed its one run on an idle machine. On three cores of a machine with a load average of 130, before that fix, members with a running validator took 7.6 s and those with a
+frozen one 7.3 s, so there the cause was the lack of CPU.

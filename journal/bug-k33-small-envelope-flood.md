@@ -50,7 +50,7 @@ Either way every validator checked the whole flood, which takes 655 ms per round
 | Both, eight seeds | 2,063 to 2,359 in six; 3,101 and 3,181 | 2,063 to 2,251 in three; 3,953 to 4,983 |
 
 An independent reviewer (a model) then showed, in the simulator, that it also paced an honest load on at most f validators. A longer round holds more envelopes, so above 15,000 per second
-each round was longer than the last: at 24,000 on 4 of 16 validators, p99 rose from 0.9 to 4.3 s and throughput fell by 40%. That is worse than the flood.
+each round was longer than the last: at 24,000 on 4 of 16 validators, p99 rose from 0.9 to 4.3 s and throughput fell by 40%. On real processes, one liar of four that filled its units with envelopes of an unknown gateway, which need no check, raised p99 from 0.45 to 4.3 s. Both are worse than the flood.
 `SkewedLoadTest` fails on that commit. A next attempt must tell the two apart, for example by whether the busy creators attest.
 
 The detector also left the onset open. Nobody can check an instruction before its gateway's enrolment is decided, so a flood's first three or four rounds have no attestations, and their checks wait behind those of newer units.

@@ -9,12 +9,13 @@ Its records were lost. The runs below had two cores, shared with busy loops and 
 | 4, before freshness proofs | 2 | 8,291 and 2,972 without an outcome |
 | 30 | 1 | 7,612 without an outcome |
 | 30, with `drain_seconds` 900 in place of 60 | 1 | All 6,757 accepted instructions were final, after at most 200 s |
+| The same with the handshake fix, on a quieter machine | 1 | All 6,316, after at most 115 s |
 
 ## Submissions without an outcome
 
 **Cause.** Nothing was dropped: the gateways still held those instructions, and were retrying when the drain ended. The restarted validators needed 34 to 77 s to vote.
 Then every gateway had three or four handshakes open, which timed out after 10 s and began again, so most had no link for a further two minutes.
-The rule `explicit_outcome` and its 60 s are unchanged.
+[Those handshakes are fixed](bug-handshake-collapse.md). The rule `explicit_outcome` and its 60 s are unchanged, so cores that are this starved still fail it.
 
 ## Unreported defects
 

@@ -11,4 +11,23 @@ No run had a violation. The first run of `cbb17fb` waited 77 s for the host's pr
 between the commits is within the range of `cbb17fb`.
 
 The workloads differ: at `4b18384` the lab's gateways supplied their own sequence numbers, so these runs omit the quorum check of a gateway's
-first `submit(payload)`. The HTTP gateway's benchmark has not been repeated.
+first `submit(payload)`.
+
+## The HTTP gateway
+
+[A tag for every key](bug-lost-key-other-payload.md) has the largest cost. `checks/gateway/benchmark.py` on the same kind of machine, three runs each:
+
+| Commit, journal | Added p50 at 4,000/s (ms) | p99 at 6,000/s (ms) | At 10,000/s |
+|---|---|---|---|
+| `5f28e4c6`, SQLite, 10 s | 5 to 7 | | p99 of 249 to 305 ms |
+| `0f80a372` with four reserved numbers per key, SQLite, 15 s | 253 to 267 | 511 to 593 | p50 of 0.9 to 2.0 s; 1, 4 and 16,749 of 150,000 requests failed |
+| The same, PostgreSQL | 253 to 509 | 513 to 838 | p50 of 3.5 to 4.8 s; 44,201 to 74,304 failed |
+
+So the 3 s promise no longer holds for one service at 10,000/s. The load generator now repeats a request after 202, 429 and 503, but not after a
+lost connection. Tags and instructions alternate, so each is an envelope with a signature of its own; the bottleneck was not profiled. Runs of
+tags followed by runs of instructions would restore the batching, and were not tried.
+
+By reading, each key between its tag and its instruction is a gap, of which a gateway has 4,096 among 64 validators and 1,747 among 150. Further
+tags are skipped and resent. A gateway that is revoked under load leaves its gaps for ever.
+
+All benchmark runs ended, also two whose vCPUs waited over 750 s for their host. So the [run that did not end](durable-gateway.md#the-connection-limit) was not reproduced.

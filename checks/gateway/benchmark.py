@@ -8,7 +8,6 @@ import subprocess
 from deployment import REPOSITORY_ROOT, Deployment, Server, format_journal_url, is_ready, wait_until
 
 LATENCY_RATE = 4000
-SUSTAINED_RATE = 10_000
 WARMUP_SECONDS = 20
 
 
@@ -24,6 +23,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("journal", choices=["sqlite", "postgres"])
     parser.add_argument("--seconds", type=int, default=60, help="the measured time of each load")
+    parser.add_argument("--rate", type=int, default=10_000, help="the payments per second of the sustained load")
     parser.add_argument("--base-port", type=int, default=17400, help="the first of 14 free ports")
     arguments = parser.parse_args()
     with Deployment(arguments.base_port) as deployment:
@@ -35,8 +35,8 @@ def main() -> None:
         wait_until("the gateway is ready", lambda: is_ready(gateway))
         # Gateways 0 and 4 belong to the same member, so they use the same validator.
         results = run_load(deployment, gateway, LATENCY_RATE, arguments.seconds, deployment.cluster_directory / "gateways/4.toml")
-        results += run_load(deployment, gateway, SUSTAINED_RATE, arguments.seconds)
-        names = [f"http_{LATENCY_RATE}", f"plain_{LATENCY_RATE}", f"http_{SUSTAINED_RATE}"]
+        results += run_load(deployment, gateway, arguments.rate, arguments.seconds)
+        names = [f"http_{LATENCY_RATE}", f"plain_{LATENCY_RATE}", f"http_{arguments.rate}"]
         for name, result in zip(names, results, strict=True):
             print(arguments.journal, name, json.dumps(result))
         final_count = sum(result["final_count"] for result in results)

@@ -24,6 +24,8 @@ final class PendingKey {
     volatile CancelRequest cancelRequest;
     /** If true, it signs only untagged cancellations, and forgets its key if one of them wins. */
     volatile boolean isDisplaced;
+    /** If true, it was displaced before it could be signed, and matches no entry. */
+    volatile boolean isUnsigned;
     /** The reservation that was committed with the row; 0 if an earlier session did that. */
     long reservedEndSequence;
 
@@ -80,6 +82,9 @@ final class PendingKey {
 
     /** Whether the row accounts for the entry that has taken its sequence number, or that of its key's tag. */
     boolean matchesReceipt(Receipt receipt) {
+        if (isUnsigned) {
+            return false;
+        }
         EntryLeaf leaf = receipt.leaf();
         if (leaf.sequence() != binding.sequence()) {
             return Tags.isCancellationWith(leaf, createTag(Tags.Kind.KEY));

@@ -158,6 +158,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
 
     @Override
     public void displaceRows() {
+        if (table.getLowestSequence() >= counters.displacedEndSequence) {
+            counters.displacedUnsignedSequence = counters.signableEndSequence;
+        }
         counters.displacedEndSequence = counters.nextSequence;
         markDisplacedKeys();
     }
@@ -337,7 +340,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             }
             // If the journal is a copy, another instance's instruction may have taken a number of the fence.
             unattributedEntries.recordEntry(history.nextOrdinal() - 1, System.currentTimeMillis());
-            counters.displacedEndSequence = counters.nextSequence;
+            displaceRows();
         }
         List<PendingKey> taggedKeys = listTaggedKeys(history);
         taggedKeys.forEach(pending -> pending.hasOpenKeyTag = false);
@@ -468,6 +471,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         for (PendingKey pending : table.listKeys()) {
             if (pending.binding.sequence() < counters.displacedEndSequence) {
                 pending.isDisplaced = true;
+                pending.isUnsigned = pending.getLowestOpenSequence() >= counters.displacedUnsignedSequence;
                 link.queueKey(pending);
             }
         }

@@ -39,7 +39,7 @@ record SessionContext(
             Duration discoveryTimeout,
             Duration journalTimeout,
             IntSupplier fencePadding) {
-        /** The span is 3 s at 10,000 per second. The journal's timeout is below that of a standby's takeover. */
+        /** The span is 3 s at 5,000 keys per second. The journal's timeout is below that of a standby's takeover. */
         static final Limits DEFAULTS = new Limits(
                 32_768, 64, Duration.ofSeconds(60), Duration.ofSeconds(4), () -> new SecureRandom().nextInt(1024));
     }

@@ -143,6 +143,34 @@ abstract class StaleJournalContract extends GatewayFixture {
         assertRefused(cancelled.outcome(), ErrorCode.UNAVAILABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unsignedRowOfAnAbandonedJournalTakesNoOtherKeysReceipt(boolean isExpiry) throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        Instant deadline = isExpiry ? Instant.ofEpochSecond(1) : null;
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        long lastSequence = 0;
+        for (int index = 0; index < MAX_PENDING_SPAN; index++) {
+            lastSequence = waitForResult(first.submit("first" + index, EQUAL_PAYLOAD, deadline))
+                    .sequence();
+        }
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        long sequence = waitForOutcome(second.submit("second", EQUAL_PAYLOAD, deadline))
+                .receipt()
+                .leaf()
+                .sequence();
+        second.close();
+        assertThat(sequence).isLessThanOrEqualTo(lastSequence);
+
+        DurableGateway third = openActiveGateway("a");
+        for (int index = 0; index < MAX_PENDING_SPAN; index++) {
+            assertRefused(third.find("first" + index), ErrorCode.NOT_FOUND);
+        }
+    }
+
     @Test
     void rowsOfAnAbandonedJournalAreNotAnsweredAsRevoked() throws Exception {
         DurableGateway first = openActiveGateway("a");

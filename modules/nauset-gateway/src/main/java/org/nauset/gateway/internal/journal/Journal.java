@@ -287,7 +287,7 @@ public final class Journal {
                                 + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
                                 + " signable_end_sequence = ?, own_fence_end_sequence = ?, unattributed_millis = ?,"
                                 + " unattributed_ordinal = ?, first_tag_sequence = ?, first_session_tag_sequence = ?,"
-                                + " has_untagged_session = ?, generation = ?"
+                                + " has_untagged_session = ?, displaced_unsigned_sequence = ?, generation = ?"
                                 + condition
                                 + " AND "
                                 + database.getDurabilityCondition()
@@ -308,6 +308,7 @@ public final class Journal {
                         counters.firstTagSequence,
                         counters.firstSessionTagSequence,
                         counters.hasUntaggedSession,
+                        counters.displacedUnsignedSequence,
                         random.nextLong(),
                         generation,
                         rowVersion)
@@ -378,6 +379,7 @@ public final class Journal {
         counters.firstTagSequence = row.getLong("first_tag_sequence");
         counters.hasUntaggedSession = row.getBoolean("has_untagged_session");
         counters.firstSessionTagSequence = row.getLong("first_session_tag_sequence");
+        counters.displacedUnsignedSequence = row.getLong("displaced_unsigned_sequence");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

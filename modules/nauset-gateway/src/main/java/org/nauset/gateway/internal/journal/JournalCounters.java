@@ -20,6 +20,9 @@ public final class JournalCounters {
     /** Another journal has replaced this one, and may have paid the keys of the pending rows below this number. */
     public long displacedEndSequence;
 
+    /** The displaced rows from this number on were never signed, so each entry under their numbers is the other journal's. */
+    public long displacedUnsignedSequence;
+
     /** No row has been signed from this number on. The fence of any other copy of the journal ends above it. */
     public long signableEndSequence;
 

@@ -38,6 +38,7 @@ public final class JournalSchema {
     private static final List<String> ADD_FORMAT_2 = List.of(
             "ALTER TABLE nauset_gateway ADD reserved_end_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD displaced_end_sequence BIGINT NOT NULL DEFAULT 0",
+            "ALTER TABLE nauset_gateway ADD displaced_unsigned_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD signable_end_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD own_fence_end_sequence BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD unattributed_millis BIGINT NOT NULL DEFAULT 0",

@@ -7,9 +7,12 @@
 **Cause.** Such a validator still answers and accepts. A new gateway's first timeout is 1.5 s, and it then opened one link, so a second timeout passed 3 s. An ordered gateway resent
 its resumed payment to the same validator before that link was ready, and waited for it again.
 
-**Fix.** A gateway without a receipt whose links are all late opens three at once, if its last handshake took under 0.5 s. When another link proves a new block, all envelopes move to it.
+**Fix.** A gateway without a receipt that has a late link opens others at once until three are not late, if its last handshake took under 0.5 s. When another link proves a new block, all envelopes move to it.
 
 **Test.** `SilentLinkTest.getsReceiptsInTimeAlthoughItsFirstValidatorsAreCutOff`; five of its seven cases failed without the fix.
+
+**Reproduction.** A first version waited until all links were late. On three shared cores it had 1 of 72 starts over 3 s, and beside a second cluster 11 of 72. A second cut-off link that is not late yet
+would explain the one; `SilentLinkTest.getsItsFirstReceiptInTimeAlthoughAllOfItsLinksAreCutOff` failed with that version.
 
 **Cost.** Two more handshakes for a gateway that starts during a pause, and one more copy of its resumed payments.
 

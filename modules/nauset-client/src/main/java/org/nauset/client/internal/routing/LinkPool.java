@@ -394,7 +394,7 @@ final class LinkPool {
                     : Math.min(missingCount, Math.min(2, maxHandshakeCount) - countLinks(LinkPool::isUsable));
         }
         if (demand == Demand.FAILOVER && needsFirstFailover()) {
-            missingCount = FIRST_FAILOVER_LINK_COUNT;
+            missingCount = Math.max(missingCount, FIRST_FAILOVER_LINK_COUNT - countLinks(link -> !isLate(link)));
         }
         if (missingCount > 0 && links.size() < targetCount) {
             for (; missingCount > 0 && links.size() < targetCount; missingCount--) {
@@ -422,13 +422,13 @@ final class LinkPool {
         }
     }
 
-    /** Whether every link of a gateway without a receipt is late, although validators have time for handshakes. */
+    /** Whether a link of a gateway without a receipt is late, although validators have time for handshakes. */
     private boolean needsFirstFailover() {
-        return !hasHadInclusion
-                && wasHandshakeFast
-                && !indicatesOutage()
-                && !links.isEmpty()
-                && links.stream().allMatch(link -> link.isSuspect() || link.isProofLate);
+        return !hasHadInclusion && wasHandshakeFast && !indicatesOutage() && findNearest(LinkPool::isLate) != null;
+    }
+
+    private static boolean isLate(Link link) {
+        return link.isSuspect() || link.isProofLate;
     }
 
     /** Cold validators finish few handshakes per second, so those go first to the gateways with the most envelopes. */

@@ -73,6 +73,20 @@ class SilentLinkTest {
         assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void getsItsFirstReceiptInTimeAlthoughAllOfItsLinksAreCutOff(int linkCount) {
+        while (ports.getConnectionCount() < linkCount) {
+            ports.runUntil(ports.getMillis() + 1);
+        }
+        ports.listConnectedValidators().forEach(index -> ports.setFault(Fault.CUT_OFF, index, index + 1));
+
+        Submission submission = gateway.submit(Bytes.EMPTY);
+        ports.runUntil(ports.getMillis() + 2500);
+
+        assertThat(submission.outcome()).isDone();
+    }
+
     @Test
     void findsTheReceiptOfARepeatedNumberInTimeAlthoughTheFirstValidatorsAreFrozen() {
         gateway.close();

@@ -52,6 +52,7 @@ public final class SimulatedValidator {
     private boolean isStoppedPermanently;
     private boolean hasStaleDisk;
     private boolean isUnconfirmed;
+    private boolean needsRecovery;
     private boolean hasLostSecrets;
     private boolean isDecommissioned;
     private int keyDirectoryOutageCount;
@@ -120,6 +121,11 @@ public final class SimulatedValidator {
     /** True if the validator would be faulty even with a confirmed signing record. */
     public boolean isFaultyDespiteRecovery() {
         return !isCorrect() || disk.isCorrupted();
+    }
+
+    /** True from a loss of data until the signing record is confirmed. From then on, a change may count on the validator. */
+    public boolean needsRecovery() {
+        return needsRecovery;
     }
 
     public void setWallOffsetMillis(long wallOffsetMillis) {
@@ -212,6 +218,7 @@ public final class SimulatedValidator {
         hasStaleDisk = true;
         claimedSnapshotHeight = 0;
         isUnconfirmed = true;
+        needsRecovery = true;
         cluster.listCheckers().forEach(checkers -> checkers.recordDiskLoss(index));
     }
 
@@ -239,6 +246,7 @@ public final class SimulatedValidator {
     /** The validator would not have to recover in the next epoch. */
     void recordConfirmation() {
         isUnconfirmed = hasStaleDisk;
+        needsRecovery = false;
     }
 
     void startProcess() {

@@ -8,7 +8,7 @@ import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
 import org.nauset.lab.simulation.engine.SimulationContext;
 
-/** Faults that lose synced data. Each needs room in the fault budget, unless its validator is faulty already. */
+/** Faults that lose synced data. Each needs room in the fault budget, unless no change can count on its validator. */
 final class DataLossFaults {
     private final SimulatedCluster cluster;
     private final SimulationContext context;
@@ -123,7 +123,7 @@ final class DataLossFaults {
     }
 
     private boolean canLoseData(SimulatedValidator validator) {
-        return (validator.isFaulty() || period.canBecomeFaulty(validator))
+        return (validator.needsRecovery() || validator.isFaultyDespiteRecovery() || period.canBecomeFaulty(validator))
                 && (unmarkedValidator == null || !unmarkedValidator.hasStaleDisk());
     }
 }

@@ -56,6 +56,19 @@ class EpochBoundaryTest {
         changes.waitForVoters(0, 1, 3);
     }
 
+    /** The fault schedule relies on this to keep a second loss within the next committee's fault bound. */
+    @Test
+    void recoveredObserverIsFaultyButNeedsNoRecovery() {
+        startCluster(_ -> {});
+        loseDisksWhileAbsent(List.of(3));
+
+        cluster.waitUntil("the recovery", () -> !cluster.getValidator(3).needsRecovery());
+        assertThat(cluster.getValidator(3).isFaulty()).isTrue();
+
+        cluster.replaceDisk(3);
+        assertThat(cluster.getValidator(3).needsRecovery()).isTrue();
+    }
+
     @Test
     void observerIsNotReadyUntilAQuorumHasAnsweredItsRecovery() {
         startCluster(_ -> {});

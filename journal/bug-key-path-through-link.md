@@ -7,10 +7,12 @@
 **Cause.** The check compared the paths as written.
 
 **Fix.** It also compares them with their links resolved. Resolving the archive's path would block the start on a hung volume, so
-`ArchiveDisk` does that when the archive is locked: in `init-archive`, and on the archive's own thread at each mount.
+`ArchiveDisk` does that when the archive is locked: on the archive's own thread at each mount. `init-archive` and `import-archive`
+check it first, because neither locks an existing archive; a second tester noticed that.
 
 **Test.** `ValidatorConfigTest.refusesAKeyDirectoryThatALinkPutsIntoTheDataDirectory` and
-`locksNoArchiveThatALinkPutsIntoTheDataDirectory`, which failed without the fix.
+`locksNoArchiveThatALinkPutsIntoTheDataDirectory`, and
+`InitArchiveTest.refusesAnExistingArchiveThatALinkPutsIntoTheDataDirectory`, which failed without the fix.
 
 **Cost.** With such a key path the validator no longer starts. Such an archive counts as failing, so retention waits, and its
 blocks are not served until it is moved.

@@ -65,6 +65,22 @@ class InitArchiveTest {
                 .exists();
     }
 
+    @Test
+    void refusesAnExistingArchiveThatALinkPutsIntoTheDataDirectory() throws Exception {
+        Path configFile = writeCluster();
+        runCommand(configFile, "init-archive").assertSuccess();
+        Path archiveDirectory = configFile.resolveSibling("archive");
+        Path copyDirectory = Files.move(archiveDirectory, directory.resolve("copy"));
+        CommandResult.runCommand(directory, "", "validator", "init-archive", "--new-volume", "--config", configFile)
+                .assertSuccess();
+        Files.createSymbolicLink(
+                archiveDirectory, Files.move(archiveDirectory, configFile.resolveSibling("data/archive")));
+
+        runCommand(configFile, "init-archive").assertFailure("inside data_directory=");
+        CommandResult.runCommand(directory, "", "validator", "import-archive", "--config", configFile, copyDirectory)
+                .assertFailure("inside data_directory=");
+    }
+
     private CommandResult runCommand(Path configFile, String name) throws Exception {
         return CommandResult.runCommand(directory, "", "validator", name, "--config", configFile);
     }

@@ -1,5 +1,6 @@
 package org.nauset.cli.validator;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.nauset.cli.CommandException;
 import org.nauset.cli.ConfigOption;
@@ -78,6 +79,11 @@ public final class ValidatorCommand {
     static StoreSettings createArchiveSettings(ValidatorConfig config, Path configFile) {
         if (config.storage().archiveDirectory() == null) {
             throw new CommandException(configFile + ": archive_directory is not set");
+        }
+        try {
+            config.storage().checkArchiveLocation();
+        } catch (IOException exception) {
+            throw new CommandException(configFile + ": " + exception.getMessage(), exception);
         }
         return config.storage().createSettings(config.genesis(), config.validatorIndex());
     }

@@ -22,10 +22,14 @@ final class ArchiveDisk extends ForwardingDisk {
 
     @Override
     public Closeable acquireLock() throws IOException {
+        checkLocation();
+        return super.acquireLock();
+    }
+
+    void checkLocation() throws IOException {
         if (StorageConfig.isInside(archiveDirectory, dataDirectory)) {
             throw new IOException("a symbolic link puts archive_directory=" + archiveDirectory
                     + " inside data_directory=" + dataDirectory + ", so it would be lost with the data; move it");
         }
-        return super.acquireLock();
     }
 }

@@ -59,6 +59,13 @@ public record StorageConfig(
                         .startsWith(directory.toFile().getCanonicalFile().toPath());
     }
 
+    /** Throws if a symbolic link puts the archive inside dataDirectory. Blocks on a hung volume. */
+    public void checkArchiveLocation() throws IOException {
+        if (archiveDirectory != null) {
+            new ArchiveDisk(archiveDirectory, dataDirectory).checkLocation();
+        }
+    }
+
     public StoreSettings createSettings(Genesis genesis, int validatorIndex) {
         StoreSettings defaults = StoreSettings.createDefaults(genesis, validatorIndex);
         return defaults.withBlockCacheBytes(blockCacheBytes)

@@ -34,3 +34,5 @@ replaces the expected failure of 4.8 s. `timestampsFollowAMajorityOfClocksThatFa
 
 **Cost.** After a restart of all, the time may jump one round later. A host whose
 monotonic clock drifts can lead by more than 1 s, if the majority links its units that much later, as in an idle cluster.
+
+**Later changes.** A [further rule](bug-outage-block-time.md) fixes the three expected failures, and narrows what stays open.

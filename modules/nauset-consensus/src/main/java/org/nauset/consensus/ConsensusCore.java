@@ -118,6 +118,7 @@ public final class ConsensusCore implements EpochCore {
     private final RecoveryProtocol recovery;
     private final LoadEstimator load;
     private final OwnEnvelopes ownEnvelopes;
+    private final UnitClock unitClock;
     private final UnitCreator creator;
     private final PeerHeights peerHeights;
     private final HistoryReports historyReports;
@@ -163,6 +164,7 @@ public final class ConsensusCore implements EpochCore {
         ownEnvelopes = new OwnEnvelopes(
                 ports.envelopes(),
                 new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty));
+        unitClock = new UnitClock(context, graph, state.getHistory());
         creator = new UnitCreator(
                 context,
                 graph,
@@ -172,7 +174,7 @@ public final class ConsensusCore implements EpochCore {
                 witness,
                 ownEnvelopes,
                 () -> recordSource.apply(state.getChange()),
-                new UnitClock(context, graph, state.getHistory()),
+                unitClock,
                 load,
                 this::admitOwnUnit);
         peerHeights = new PeerHeights(context);
@@ -191,6 +193,11 @@ public final class ConsensusCore implements EpochCore {
     /** See {@link RecoveryProtocol#inheritPermission}. */
     public void inheritPermission(ConsensusCore previous) {
         recovery.inheritPermission(previous.recovery);
+    }
+
+    /** See {@link UnitClock#inheritTime}. */
+    public void inheritTime(ConsensusCore previous) {
+        unitClock.inheritTime(previous.unitClock);
     }
 
     @Override

@@ -20,11 +20,15 @@ final class PeerClocks {
      * Each offset is a wall clock minus the own monotonic time.
      *
      * @param arrivalOffsetMillis as if the unit had arrived without delay; never ahead of a correct clock
-     * @param agreedOffsetMillis the same, but at most the own clock's before the arrival. So the last unit of a validator that
-     *     stopped with a wrong clock confirms no later jump of the own clock
+     * @param ownOffsetMillis the own clock's before the arrival, and the most that the unit confirms. So the last unit of a
+     *     validator that stopped with a wrong clock confirms no later jump of the own clock
      * @param maxOffsetMillis as if the unit had been created with the own unit that it links; never behind a correct clock
      */
-    private record Sample(long round, long arrivalOffsetMillis, long agreedOffsetMillis, long maxOffsetMillis) {}
+    private record Sample(long round, long arrivalOffsetMillis, long ownOffsetMillis, long maxOffsetMillis) {
+        long getAgreedOffsetMillis() {
+            return Math.min(arrivalOffsetMillis, ownOffsetMillis);
+        }
+    }
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -53,8 +57,7 @@ final class PeerClocks {
     /** Returns the latest time that f + 1 clocks have reached. */
     long estimateLatestMillis() {
         return selectClockMillis(
-                Sample::arrivalOffsetMillis,
-                Long.MIN_VALUE,
+                listOffsets(Sample::arrivalOffsetMillis, Long.MIN_VALUE),
                 context.cluster().getCommittee().getFaultBound() + 1);
     }
 
@@ -62,12 +65,32 @@ final class PeerClocks {
     long estimateConfirmedMillis() {
         return Math.max(
                 context.cluster().getEpoch().startTimestampMillis(),
-                selectClockMillis(Sample::agreedOffsetMillis, Long.MIN_VALUE, samples.length / 2 + 1));
+                selectClockMillis(listOffsets(Sample::getAgreedOffsetMillis, Long.MIN_VALUE), getMajority()));
     }
 
-    /** Returns the latest time that a majority of the clocks may have reached, although some are slow or unknown. */
+    /**
+     * Returns a time that is ahead only if a majority of the clocks is wrong at once: each of them has confirmed it, or is
+     * below minCorrectMillis.
+     */
+    long estimateUndisputedMillis(long minCorrectMillis) {
+        long minOffsetMillis = LongMath.saturatedSubtract(minCorrectMillis, context.getNowMillis());
+        ToLongFunction<Sample> offsetGetter = sample ->
+                sample.maxOffsetMillis() < minOffsetMillis ? sample.ownOffsetMillis() : sample.getAgreedOffsetMillis();
+        return selectClockMillis(listOffsets(offsetGetter, Long.MIN_VALUE), getMajority());
+    }
+
+    /**
+     * Returns the latest time that a majority of the clocks may have reached. Only connected peers limit it: the own clock may
+     * jump back for a while, and a suspended host's monotonic time leaves an old sample behind.
+     */
     long estimatePossibleMillis() {
-        return selectClockMillis(Sample::maxOffsetMillis, Long.MAX_VALUE, samples.length / 2 + 1);
+        long[] offsetsMillis = listOffsets(Sample::maxOffsetMillis, Long.MAX_VALUE);
+        Arrays.setAll(offsetsMillis, creator -> isConnectedPeer(creator) ? offsetsMillis[creator] : Long.MAX_VALUE);
+        return selectClockMillis(offsetsMillis, getMajority());
+    }
+
+    boolean isConnectedPeer(int creator) {
+        return creator != context.getOwnIndex() && context.ports().network().getSendCapacityBytes(creator) > 0;
     }
 
     /** Only a unit's first envelope may displace its clock frame. */
@@ -78,11 +101,19 @@ final class PeerClocks {
                         1, unit.getPayloadBytes(), context.cluster().getParameters());
     }
 
-    private long selectClockMillis(ToLongFunction<Sample> offsetGetter, long unknownOffsetMillis, int rank) {
+    private int getMajority() {
+        return samples.length / 2 + 1;
+    }
+
+    private long[] listOffsets(ToLongFunction<Sample> offsetGetter, long unknownOffsetMillis) {
         long[] offsetsMillis = Arrays.stream(samples)
                 .mapToLong(sample -> sample == null ? unknownOffsetMillis : offsetGetter.applyAsLong(sample))
                 .toArray();
         offsetsMillis[context.getOwnIndex()] = ownOffsetMillis;
+        return offsetsMillis;
+    }
+
+    private long selectClockMillis(long[] offsetsMillis, int rank) {
         return LongMath.saturatedAdd(OrderingHistory.selectMillisByRank(offsetsMillis, rank), context.getNowMillis());
     }
 
@@ -104,8 +135,7 @@ final class PeerClocks {
         long maxOffsetMillis = linkedMillis != null
                 ? LongMath.saturatedSubtract(source.getClockMillis(), linkedMillis)
                 : Math.max(arrivalOffsetMillis, sample == null ? Long.MAX_VALUE : sample.maxOffsetMillis());
-        samples[creator] =
-                new Sample(round, arrivalOffsetMillis, Math.min(arrivalOffsetMillis, ownOffsetMillis), maxOffsetMillis);
+        samples[creator] = new Sample(round, arrivalOffsetMillis, ownOffsetMillis, maxOffsetMillis);
     }
 
     /** Returns the creation time of the own unit among header's parents, or null if this process has created none of them. */

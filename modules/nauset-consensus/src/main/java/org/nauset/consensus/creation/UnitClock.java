@@ -3,6 +3,7 @@ package org.nauset.consensus.creation;
 import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,17 @@ public final class UnitClock {
     /** From a unit's creation to its arrival, on a busy host. It is below MAX_LAG_MILLIS, so fresh ancestors cause no wait. */
     private static final long MAX_TRANSIT_MILLIS = 800;
 
+    /** Both own clocks at the creation of a unit. */
+    private record CreationTime(long monotonicMillis, long clockMillis) {
+        static final CreationTime UNKNOWN = new CreationTime(Long.MIN_VALUE, 0);
+
+        /** The monotonic clock stands still while the host is suspended. */
+        long computeMaxAgeMillis(CreationTime now) {
+            return Math.max(
+                    LongMath.saturatedSubtract(now.monotonicMillis, monotonicMillis), now.clockMillis - clockMillis);
+        }
+    }
+
     private final CoreContext context;
     private final UnitGraph graph;
     private final OrderingHistory history;
@@ -46,13 +58,14 @@ public final class UnitClock {
     private final long genesisMillis;
     /** By creator, the highest timestamp among the newest own unit and its ancestors. A block that orders it has them all. */
     private final long[] ancestorMillis;
-    /** By round, from the floor up, the monotonic creation times of the own units that are not ordered yet. */
-    private final NavigableMap<Long, Long> unorderedMillis = new TreeMap<>();
-    /** The monotonic creation times of ordered own units, by the round from which all strong parents have later timestamps. */
-    private final NavigableMap<Long, Long> orderedMillis = new TreeMap<>();
+    /** By round, from the floor up, the creation times of the own units that are not ordered yet. */
+    private final NavigableMap<Long, CreationTime> unorderedTimes = new TreeMap<>();
+    /** The creation times of ordered own units, by the round from which all strong parents have later timestamps. */
+    private final NavigableMap<Long, CreationTime> orderedTimes = new TreeMap<>();
 
     /** The values that the causal bound has had, from the newest that is MAX_UNIT_DELAY_MILLIS old. */
-    private final NavigableSet<Long> causalBoundsMillis = new TreeSet<>();
+    private final NavigableSet<CreationTime> causalBounds =
+            new TreeSet<>(Comparator.comparingLong(CreationTime::monotonicMillis));
 
     /** The latest own timestamp or block time that no clocks have refuted, minus the monotonic time at which it was known. */
     private long reachedOffsetMillis = Long.MIN_VALUE;
@@ -69,6 +82,11 @@ public final class UnitClock {
         recordReachedTime(genesisMillis, context.getNowMillis());
     }
 
+    /** Continues the time that this process has reached in an earlier epoch, whose last block is older. */
+    public void inheritTime(UnitClock previous) {
+        reachedOffsetMillis = Math.max(reachedOffsetMillis, previous.reachedOffsetMillis);
+    }
+
     /** Call once for each own unit. */
     UnitTime assignTime(long round, List<UnitReference> parents) {
         long nowMillis = context.getNowMillis();
@@ -78,15 +96,14 @@ public final class UnitClock {
         addAncestors(parents, timestampMillis);
         long latestClockMillis = estimateLatestClock(clockMillis);
         long ancestorAgeMillis = Math.max(0, latestClockMillis - history.selectBlockMillis(ancestorMillis));
-        long ancestorsCreatedMillis = Math.max(
-                nowMillis - ancestorAgeMillis, updateReleaseBound(round, parents, clockMillis, latestClockMillis));
-        unorderedMillis.put(round, nowMillis);
+        CreationTime now = new CreationTime(nowMillis, clockMillis);
+        CreationTime bound = updateReleaseBound(round, parents, now, latestClockMillis);
+        long ageMillis = Math.min(ancestorAgeMillis, bound.computeMaxAgeMillis(now));
+        unorderedTimes.put(round, now);
         previousRound = round;
-        return new UnitTime(
-                clockMillis,
-                timestampMillis,
-                ancestorsCreatedMillis + MAX_LAG_MILLIS,
-                clockMillis - (nowMillis - ancestorsCreatedMillis));
+        // An envelope that precedes the bound waits no longer, however often the own clock jumps.
+        long maxAcceptedMillis = Math.max(nowMillis - ageMillis + MAX_LAG_MILLIS, bound.monotonicMillis());
+        return new UnitTime(clockMillis, timestampMillis, maxAcceptedMillis, clockMillis - ageMillis);
     }
 
     /**
@@ -102,6 +119,9 @@ public final class UnitClock {
                     previous.getHeader().timestampMillis(),
                     previous.getArrival().receivedMillis());
         }
+        // The continued time may itself lead by MAX_LEAD_MILLIS.
+        long minCorrectMillis = LongMath.saturatedAdd(reachedOffsetMillis, nowMillis - 2 * MAX_LEAD_MILLIS);
+        recordReachedTime(peerClocks.estimateUndisputedMillis(minCorrectMillis), nowMillis);
         // The limit is kept, because a later one is looser after a stall.
         reachedOffsetMillis = Math.min(
                 reachedOffsetMillis,
@@ -144,30 +164,32 @@ public final class UnitClock {
      * validators could complete one, by either of the two clocks, it returns a bound that is old enough for their units to
      * have arrived too.
      */
-    private long updateReleaseBound(long round, List<UnitReference> parents, long clockMillis, long latestClockMillis) {
-        long boundMillis = updateCausalBound(round);
-        if (boundMillis == Long.MIN_VALUE) {
-            return boundMillis;
+    private CreationTime updateReleaseBound(
+            long round, List<UnitReference> parents, CreationTime now, long latestClockMillis) {
+        CreationTime bound = updateCausalBound(round);
+        if (bound.equals(CreationTime.UNKNOWN)) {
+            return bound;
         }
-        causalBoundsMillis.add(boundMillis);
+        causalBounds.add(bound);
         // The slow clocks also limit the strong parents' timestamps, so those must have been created late enough too.
-        long arrivedMillis = Math.min(context.getNowMillis(), boundMillis + MAX_LEAD_MILLIS) - MAX_UNIT_DELAY_MILLIS;
-        long delayedBoundMillis = Objects.requireNonNullElse(causalBoundsMillis.floor(arrivedMillis), Long.MIN_VALUE);
-        causalBoundsMillis.headSet(delayedBoundMillis).clear();
-        long maxParentAgeMillis = context.getNowMillis() - boundMillis + MAX_SKEW_MILLIS;
-        return mayHaveCorrectMajority(round, parents, clockMillis - maxParentAgeMillis)
+        long arrivedMillis =
+                Math.min(now.monotonicMillis(), bound.monotonicMillis() + MAX_LEAD_MILLIS) - MAX_UNIT_DELAY_MILLIS;
+        CreationTime delayedBound = Objects.requireNonNullElse(
+                causalBounds.floor(new CreationTime(arrivedMillis, 0)), CreationTime.UNKNOWN);
+        causalBounds.headSet(delayedBound).clear();
+        long maxParentAgeMillis = bound.computeMaxAgeMillis(now) + MAX_SKEW_MILLIS;
+        return mayHaveCorrectMajority(round, parents, now.clockMillis() - maxParentAgeMillis)
                         || mayHaveCorrectMajority(
                                 round, parents, latestClockMillis - MAX_TRANSIT_MILLIS - maxParentAgeMillis)
-                ? delayedBoundMillis
-                : boundMillis;
+                ? delayedBound
+                : bound;
     }
 
     /** False if no majority is both connected and without a strong parent whose clock is below minClockMillis. */
     private boolean mayHaveCorrectMajority(long round, List<UnitReference> parents, long minClockMillis) {
         BitSet creators = new BitSet();
         IntStream.range(0, ancestorMillis.length)
-                .filter(creator -> creator == context.getOwnIndex()
-                        || context.ports().network().getSendCapacityBytes(creator) > 0)
+                .filter(creator -> creator == context.getOwnIndex() || peerClocks.isConnectedPeer(creator))
                 .forEach(creators::set);
         for (UnitReference reference : parents) {
             AdmittedUnit parent = reference.round() == round - 1 ? graph.findUnit(reference) : null;
@@ -179,21 +201,21 @@ public final class UnitClock {
     }
 
     /**
-     * Returns a monotonic time that precedes the creation of every strong parent of round. It uses no wall clock and advances
+     * Returns a time that precedes the creation of every strong parent of round. It uses no wall clock and advances
      * whenever an own unit is ordered, so wrong clocks cannot keep envelopes queued.
      */
-    private long updateCausalBound(long round) {
+    private CreationTime updateCausalBound(long round) {
         long orderedRound = history.getNewestRound(context.getOwnIndex());
-        Long createdMillis = unorderedMillis.get(orderedRound);
-        if (createdMillis != null) {
-            orderedMillis.put(history.getHeight() + REFRESH_ROUND_COUNT, createdMillis);
+        CreationTime creationTime = unorderedTimes.get(orderedRound);
+        if (creationTime != null) {
+            orderedTimes.put(history.getHeight() + REFRESH_ROUND_COUNT, creationTime);
         }
-        unorderedMillis.headMap(Math.max(orderedRound + 1, graph.getFloor())).clear();
-        Map.Entry<Long, Long> newest = orderedMillis.floorEntry(round);
+        unorderedTimes.headMap(Math.max(orderedRound + 1, graph.getFloor())).clear();
+        Map.Entry<Long, CreationTime> newest = orderedTimes.floorEntry(round);
         if (newest == null) {
-            return Long.MIN_VALUE;
+            return CreationTime.UNKNOWN;
         }
-        orderedMillis.headMap(newest.getKey()).clear();
+        orderedTimes.headMap(newest.getKey()).clear();
         return newest.getValue();
     }
 }

@@ -405,10 +405,11 @@ public final class EpochRunner {
         context.envelopes()
                 .changeCommittee(previous.getCommittee(), prepared.cluster().getCommittee());
         startSession(prepared, earlierChain);
-        if (previous.core instanceof ConsensusCore previousCore
-                && getSession().core instanceof ConsensusCore core
-                && hasBuiltEnd(previous)) {
-            core.inheritPermission(previousCore);
+        if (previous.core instanceof ConsensusCore previousCore && getSession().core instanceof ConsensusCore core) {
+            core.inheritTime(previousCore);
+            if (hasBuiltEnd(previous)) {
+                core.inheritPermission(previousCore);
+            }
         }
         directory.getMemberIndexes().stream()
                 .filter(index ->

@@ -62,7 +62,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private final ResharingFilter resharingFilter;
 
     /** The origin of a monotonic clock is arbitrary, so each process draws one. */
-    private final long monotonicOffsetMillis;
+    private long monotonicOffsetMillis;
 
     private @Nullable Components components;
     private final ProcessDecorator decorator;
@@ -115,6 +115,11 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     /** Only after the first step. Read blocks within {@link #runAction}. */
     public BlockArchive getArchive() {
         return getComponents().store().getArchive();
+    }
+
+    /** Call at the end of a pause of pauseMillis. The monotonic clock then omits it, like that of a suspended host. */
+    public void omitMonotonicTime(long pauseMillis) {
+        monotonicOffsetMillis -= pauseMillis;
     }
 
     /** Runs action as part of the process, so that a storage failure stops it. */

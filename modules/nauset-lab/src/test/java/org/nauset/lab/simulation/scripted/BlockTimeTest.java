@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -298,20 +299,17 @@ class BlockTimeTest {
         assertAllReceiptsAreTimely();
     }
 
-    @Test
-    @ExpectedToFail(
-            "waiting for a stopped validator would break the latency promise (journal/bug-stale-clock-block-time.md)")
-    void outageBeforeASlowValidatorDisconnectsBesideAWrongClockMisdatesNoInstruction() {
+    @ParameterizedTest
+    @ValueSource(longs = {2000, 2800})
+    void outageBeforeASlowValidatorDisconnectsBesideAWrongClockMisdatesNoInstruction(long delayMillis) {
         startNewestVersion(4);
-        restartAfterAnOutageBesideASlowValidator(2800);
-        submitWhileASlowValidatorStops(2800);
+        restartAfterAnOutageBesideASlowValidator(delayMillis);
+        submitWhileASlowValidatorStops(delayMillis);
 
         assertAllReceiptsAreTimely();
     }
 
-    /** A longer wait would let one liar and one wrong clock break the latency promise (journal/bug-slow-validator-block-time.md). */
     @Test
-    @ExpectedToFail("a clock whose units take 4.8 s to arrive confirms only a time that is 4.8 s old")
     void outageBesideADelayOfOverFourSecondsAndAWrongClockMisdatesNoInstruction() {
         startNewestVersion(4);
         restartAfterAnOutageBesideASlowValidator(4800);
@@ -322,24 +320,162 @@ class BlockTimeTest {
 
     @Test
     void restartBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction() {
-        submitAfterARestartBesideAStoppedValidator(0);
+        submitAfterARestartBesideAStoppedValidator(0, -YEAR_MILLIS);
 
         assertAllReceiptsAreTimely();
     }
 
     @Test
-    @ExpectedToFail("no majority confirms the duration of the outage (journal/bug-stopped-validator-block-time.md)")
     void outageBesideAStoppedValidatorAndAWrongClockMisdatesNoInstruction() {
-        submitAfterARestartBesideAStoppedValidator(10_000);
+        submitAfterARestartBesideAStoppedValidator(10_000, -YEAR_MILLIS);
 
         assertAllReceiptsAreTimely();
     }
 
-    /** The lag lasts, and so would a wait for it. */
+    @Test
+    @ExpectedToFail(
+            "a clock that is less far behind than the outage is long may be correct (journal/bug-outage-block-time.md)")
+    void outageBesideAStoppedValidatorAndASlightlyWrongClockMisdatesNoInstruction() {
+        submitAfterARestartBesideAStoppedValidator(10_000, -5000);
+
+        assertAllReceiptsAreTimely();
+    }
+
+    /** Two clocks are ahead and one is correct, so no majority is wrong. */
     @ParameterizedTest
-    @ValueSource(longs = {1800, 10_000})
-    void outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction(long outageMillis) {
-        submitAfterARestartBesideAStoppedValidator(outageMillis);
+    @ValueSource(longs = {0, -900})
+    void outageBesideAStoppedValidatorLetsNoMinorityMoveBlockTime(long skewMillis) {
+        startBesideAStoppedValidator(skewMillis);
+        List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(5000);
+        restartAfterAnOutage(0);
+        restartAfterAnOutage(10_000);
+
+        long submittedMillis = submitInstruction();
+
+        assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+    }
+
+    @Test
+    void clockThatIsBehindConfirmsNoJumpWhileAllValidatorsAreConnected() {
+        startNewestVersion(4);
+        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
+        List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(5000);
+
+        long submittedMillis = submitInstruction();
+
+        assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+    }
+
+    @Test
+    void instructionIsOrderedWhileItsValidatorsClockKeepsJumpingAhead() {
+        cluster.waitForHeight(10);
+        cluster.getValidator(0).setWallOffsetMillis(YEAR_MILLIS);
+        submitInstruction();
+
+        for (int jumpCount = 2; jumpCount < 30; jumpCount++) {
+            cluster.runFor(50);
+            cluster.getValidator(0).setWallOffsetMillis(jumpCount * YEAR_MILLIS);
+        }
+
+        assertThat(cluster.getStatus(0).nextPosition()).isOne();
+    }
+
+    /** The monotonic clock of a suspended host stands still. Two of four such hosts stop the cluster. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void suspendedHostsMisdateNoInstruction(int hostCount) {
+        startNewestVersion(4);
+        cluster.runFor(5000);
+
+        suspendHosts(hostCount, 20_000);
+        submitToFirstAndLastValidator();
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -YEAR_MILLIS})
+    void suspendedHostsBesideAStoppedValidatorMisdateNoInstruction(long wallOffsetMillis) {
+        startBesideAStoppedValidator(wallOffsetMillis);
+
+        suspendHosts(2, 20_000);
+        submitToFirstAndLastValidator();
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    void queuedInstructionWhoseDeadlinePassesOnASuspendedHostExpires() {
+        startNewestVersion(4);
+        cluster.runFor(5000);
+        cluster.pauseRounds();
+        cluster.listRunningIndexes().forEach(index -> submitWithDeadline(index, getTrueMillis() + 4000));
+
+        suspendHosts(4, 20_000);
+        cluster.resumeRounds();
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(12)))
+                .hasSize(4)
+                .allMatch(Entry::isExpiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5000, -YEAR_MILLIS})
+    void correctedBackwardJumpBesideAStoppedValidatorAndAWrongClockLeavesNoLag(long wallOffsetMillis) {
+        startNewestVersion(4);
+        List.of(0, 3).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(wallOffsetMillis));
+        cluster.runFor(2000);
+        cluster.stopValidator(2);
+        cluster.runFor(10_000);
+
+        cluster.getValidator(0).setWallOffsetMillis(0);
+        submitToFirstAndLastValidator();
+
+        assertAllReceiptsAreTimely();
+    }
+
+    /** With slow rounds, the last block's time is seconds old when the next epoch starts. */
+    @ParameterizedTest
+    @ValueSource(longs = {-3000, -YEAR_MILLIS})
+    void epochChangesBesideAStoppedValidatorAndAWrongClockMisdateNoInstruction(long wallOffsetMillis) {
+        startBesideAStoppedValidator(wallOffsetMillis);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+
+        for (int changeIndex = 0; changeIndex < 2; changeIndex++) {
+            cluster.delayDeliveries(_ -> 400);
+            changes.changeCommittee(proposal -> proposal.setAbsentMembers(List.of(2)));
+            cluster.delayDeliveries(_ -> 0);
+            changes.waitForVoters(0, 1, 3);
+            submitToFirstAndLastValidator();
+        }
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
+    void epochChangesBesideAMinorityOfWrongClocksLeaveBlockTimeCorrect(long wallOffsetMillis) {
+        startNewestVersion(7);
+        List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(wallOffsetMillis));
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        for (int changeIndex = 0; changeIndex < 4; changeIndex++) {
+            changes.changeCommittee(proposal -> proposal);
+            changes.waitForVoters(0, 1, 2, 3, 4, 5, 6);
+        }
+
+        long submittedMillis = submitInstruction();
+        cluster.runFor(3000);
+
+        assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+    }
+
+    /** In the last two cases a lag lasts, and so would a wait for it. */
+    @ParameterizedTest
+    @CsvSource({"1800, " + -YEAR_MILLIS, "10000, " + -YEAR_MILLIS, "10000, -2800", "10000, -10000"})
+    void outageBesideAStoppedValidatorAndAWrongClockDelaysNoInstruction(long outageMillis, long wallOffsetMillis) {
+        submitAfterARestartBesideAStoppedValidator(outageMillis, wallOffsetMillis);
 
         submitInstruction();
         cluster.runFor(500);
@@ -487,13 +623,36 @@ class BlockTimeTest {
         restartAfterAnOutage(10_000);
     }
 
-    private void submitAfterARestartBesideAStoppedValidator(long outageMillis) {
-        startNewestVersion(4);
-        cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
-        cluster.stopValidator(2);
-        cluster.runFor(10_000);
+    private void submitAfterARestartBesideAStoppedValidator(long outageMillis, long wallOffsetMillis) {
+        startBesideAStoppedValidator(wallOffsetMillis);
         restartAfterAnOutage(outageMillis);
         submitInstruction();
+        cluster.runFor(3000);
+    }
+
+    /** Validator 2 stops, and the clock of validator 3 has wallOffsetMillis. */
+    private void startBesideAStoppedValidator(long wallOffsetMillis) {
+        startNewestVersion(4);
+        cluster.getValidator(3).setWallOffsetMillis(wallOffsetMillis);
+        cluster.stopValidator(2);
+        cluster.runFor(10_000);
+    }
+
+    private void suspendHosts(int hostCount, long suspendedMillis) {
+        IntStream.range(0, hostCount)
+                .forEach(index -> cluster.getValidator(index).changePauseCount(1));
+        cluster.runFor(suspendedMillis);
+        for (int index = 0; index < hostCount; index++) {
+            cluster.getProcess(index).omitMonotonicTime(suspendedMillis);
+            cluster.getValidator(index).changePauseCount(-1);
+        }
+    }
+
+    private void submitToFirstAndLastValidator() {
+        for (int index = 0; index < 20; index++) {
+            submitToValidator(index % 2 == 0 ? 0 : 3);
+            cluster.runFor(50);
+        }
         cluster.runFor(3000);
     }
 

@@ -26,7 +26,7 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
     private static final long FAILURE_FLUSH_MILLIS = 100;
 
     /** A retained HTTP/2 frame costs its header, up to 256 bytes of padding and its buffer objects, however small its data. */
-    private static final int MIN_FRAME_BYTES = 512;
+    static final int MIN_FRAME_BYTES = 512;
 
     private final ApiResources resources;
 

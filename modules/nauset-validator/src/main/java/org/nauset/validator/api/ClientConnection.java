@@ -87,7 +87,7 @@ final class ClientConnection {
         remoteAddress = (InetSocketAddress) channel.remoteAddress();
         account = Account.createForAddress(remoteAddress.getAddress());
         handshakeSlot = Objects.requireNonNull(resources.tryAllocate(ResourceKind.HANDSHAKES, account, 0, this));
-        handshakeBytes = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, account, 0, this));
+        handshakeBytes = allocateBuffers();
         authenticationTimer = acceptingLoop.schedule(
                 this::tryClose, limits.authenticationTimeout().toMillis(), TimeUnit.MILLISECONDS);
         closeActions.add(this::endHandshake);
@@ -189,7 +189,7 @@ final class ClientConnection {
                     idleFromNanos = System.nanoTime()
                             + limits.computeHandshakeGracePeriod().toNanos();
                     hasStartedHandshake = true;
-                    addFrameCopier();
+                    addFrameHandlers();
                 }
                 handshakeSlot.resetAge();
                 read.run();
@@ -229,7 +229,7 @@ final class ClientConnection {
         if (!isAuthenticated()) {
             account = callerAccount;
             endHandshake();
-            waitingInput = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, account, 0, this));
+            waitingInput = allocateBuffers();
             runAtClose(waitingInput::release);
         }
         verifiedSignatures.put(token.caller(), token.signature());
@@ -286,11 +286,18 @@ final class ClientConnection {
     }
 
     /** gRPC adds its TLS handler after the registration. A closed channel has no handlers. */
-    private void addFrameCopier() {
+    private void addFrameHandlers() {
         ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
         if (tlsContext != null) {
-            channel.pipeline().addAfter(tlsContext.name(), null, new FrameCopier());
+            BacklogMeter meter = new BacklogMeter(this::allocateBuffers);
+            channel.pipeline()
+                    .addAfter(tlsContext.name(), null, meter)
+                    .addAfter(tlsContext.name(), null, new FrameCopier());
         }
+    }
+
+    private Allocation allocateBuffers() {
+        return Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, account, 0, this));
     }
 
     private void addWaitingBytes(int sizeBytes) {

@@ -1,6 +1,7 @@
 package org.nauset.validator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.nauset.validator.api.ApiFixture.getGateway;
 
 import io.netty.buffer.ByteBuf;
@@ -30,11 +31,12 @@ import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 
-/** A gateway sends an incomplete Submit request of 900 bytes, and 14 MB of frames that the server ignores. */
+/** A gateway writes HTTP/2 frames that make gRPC retain more than it reports. */
 final class RetainedBufferTest {
     private static final int REQUEST_BYTES = 900;
     private static final int IGNORED_FRAME_BYTES = 16_000;
     private static final int IGNORED_FRAME_TYPE = 0xf0;
+    private static final int END_STREAM_FLAG = 1;
     private static final int END_HEADERS_FLAG = 4;
     private static final int STREAM_ID = 1;
 
@@ -65,7 +67,35 @@ final class RetainedBufferTest {
         }
     }
 
-    /** The growth of gRPC's pooled buffers. */
+    /** gRPC refuses an unknown method before any interceptor, and keeps the call's input until the refusal is sent. */
+    @Test
+    void closesAConnectionThatSendsToUnknownMethodsWithoutReading() throws Exception {
+        try (SSLSocket socket = openSocket()) {
+            OutputStream output = socket.getOutputStream();
+            startSubmitRequest(output);
+            exchangePing(socket);
+            socket.setReceiveBufferSize(4096);
+
+            assertThatIOException().isThrownBy(() -> {
+                // Each refusal repeats the name, so they fill the socket's buffers.
+                String methodName = "nauset.v1.Nauset/" + "x".repeat(7000);
+                for (int callIndex = 1; callIndex <= 10_000; callIndex++) {
+                    int streamId = STREAM_ID + 2 * callIndex;
+                    output.write(encodeHeaders(streamId, methodName));
+                    for (int frameIndex = 0; frameIndex < 4; frameIndex++) {
+                        output.write(encodeFrame(Http2FrameTypes.DATA, 0, streamId, new byte[16_000]));
+                    }
+                    output.write(encodeFrame(Http2FrameTypes.DATA, END_STREAM_FLAG, streamId, new byte[0]));
+                }
+            });
+        }
+
+        ApiFixture.waitUntil(() -> fixture.server.getConnectionCount() == 0 && fixture.getBufferedBytes(0) == 0);
+        assertThat(fixture.server.getResources().getEvictionCount(ResourceKind.BUFFERED_BYTES))
+                .isOne();
+    }
+
+    /** The growth of gRPC's pooled buffers with an incomplete request of 900 bytes among 14 MB of ignored frames. */
     private long measureRetainedBytes(int dataFrameBytes, long expectedChargeBytes) throws Exception {
         PooledByteBufAllocator allocator = getGrpcAllocator();
         try (SSLSocket socket = openSocket()) {
@@ -112,15 +142,24 @@ final class RetainedBufferTest {
 
     /** Announces a message of 1 MiB. */
     private static void startSubmitRequest(OutputStream output) throws IOException, Http2Exception {
+        output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+        output.write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]));
+        output.write(encodeHeaders(STREAM_ID, NausetGrpc.getSubmitMethod().getFullMethodName()));
+        byte[] messagePrefix =
+                ByteBuffer.allocate(5).put((byte) 0).putInt(1 << 20).array();
+        output.write(encodeFrame(Http2FrameTypes.DATA, 0, STREAM_ID, messagePrefix));
+    }
+
+    private static byte[] encodeHeaders(int streamId, String methodName) throws Http2Exception {
         ByteBuf headerBlock = Unpooled.buffer();
         try (DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder()) {
             encoder.encodeHeaders(
-                    STREAM_ID,
+                    streamId,
                     new DefaultHttp2Headers()
                             .method("POST")
                             .scheme("https")
                             .authority("nauset")
-                            .path("/" + NausetGrpc.getSubmitMethod().getFullMethodName())
+                            .path("/" + methodName)
                             .set("content-type", "application/grpc")
                             .set("te", "trailers")
                             .set(
@@ -129,13 +168,7 @@ final class RetainedBufferTest {
                                             .encodeToString(getGateway(0).createToken(0))),
                     headerBlock);
         }
-        output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
-        output.write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]));
-        output.write(
-                encodeFrame(Http2FrameTypes.HEADERS, END_HEADERS_FLAG, STREAM_ID, ByteBufUtil.getBytes(headerBlock)));
-        byte[] messagePrefix =
-                ByteBuffer.allocate(5).put((byte) 0).putInt(1 << 20).array();
-        output.write(encodeFrame(Http2FrameTypes.DATA, 0, STREAM_ID, messagePrefix));
+        return encodeFrame(Http2FrameTypes.HEADERS, END_HEADERS_FLAG, streamId, ByteBufUtil.getBytes(headerBlock));
     }
 
     /** Returns once the server has processed all earlier frames. */

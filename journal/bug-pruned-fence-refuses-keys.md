@@ -1,14 +1,26 @@
-# A journal that was killed during its fence refuses new keys after pruning (open)
+# A journal that was killed during its fence refused new keys after pruning (open before protocol version 3)
 
 **Found by** the fixer (a model) of [the skip](bug-pruned-skip-pays-twice.md).
 
-**Symptom.** An instance stops between its fence's commit and its receipts, and stays down until they are pruned. New keys then get 422 for the key retention.
+**Symptom.** An instance stopped between its fence's commit and its receipts, and stayed down until they were pruned. New keys then got 422 for the key retention.
 
-**Cause.** Validators retain only which numbers are final. `prunedFenceRefusesOnlyUnknownKeys` gives one journal and one retained state for a
-harmless cancellation and for another copy's payment. So with this fence, no rule can accept the first without paying the second again.
+**Cause.** Validators retain only which numbers are final, and any number of the fence could have been another copy's payment.
 
-**Not tried.** From protocol version 3, a payment takes two adjacent numbers. A fence that first cancels only the even numbers, and the odd ones
-after it has committed those receipts, would exclude a payment by the final numbers alone. It would double each takeover's latency, and a long
-fence would exceed a gateway's limit of gaps.
+**Fix.** The fence's tag is ordered first, like the [marker](bug-two-journals-without-tags.md). If the instance stops before that receipt, the numbers
+below are still open, and another instance would have used them. If it stops later, the journal has every entry before the tag. No other
+instance acts on a later receipt, and an instruction is signed only after the receipt of its key's tag. So unless a foreign entry came first, the fence
+hides no outcome.
 
-**Test.** `SqliteGatewayTest.journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning` is expected to fail.
+**Rejected.** Cancelling the even numbers first would exceed a gateway's limit of gaps. A marker on the first number needs no gap, but does not
+move another copy's shorter fence beyond this one.
+
+**What stays open.** Without tags, a lost instance's instruction needs no earlier entry. A validator can hold it, and order it just before the
+fence's cancellation of its number, whenever that is sent. If the instance stops then, its journal and all that validators retain are the same as after a
+harmless cancellation, so no rule accepts the one without paying the other again. The same refusal remains, with tags, if the instance stops after
+it has signed the whole fence because its marker was not final within 2 s, as at the limit of gaps.
+
+**Test.** `SqliteGatewayTest.journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning` ordered a number that the instance no longer signs at that
+point, so it now stops a real fence. See also `...DuringItsMarker...` and `prunedPaymentThatFollowedTheMarkerRefusesUnknownKeys`.
+`...DuringAFenceWithoutTags...` is expected to fail.
+
+**Cost.** One more receipt latency at each start and takeover, and one column.

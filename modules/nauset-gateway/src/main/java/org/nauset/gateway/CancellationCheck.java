@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.gateway.GatewayStart;
+import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.EntryKind;
 
@@ -20,13 +21,14 @@ final class CancellationCheck implements AutoCloseable {
         /** Whether the entry is a cancellation without a tag that a row has requested. */
         boolean isRequestedCancellation(Receipt receipt);
 
-        boolean isForeign(Receipt receipt);
+        boolean isFromAnotherJournal(Receipt receipt);
 
         /** After this, no row matches a cancellation without a tag. */
         void displaceRows();
     }
 
     private final SessionContext context;
+    private final JournalCounters counters;
     private final RowMatcher matcher;
     private final Runnable wakeUpHandler;
     private final Deque<Receipt> heldReceipts = new ArrayDeque<>();
@@ -36,8 +38,9 @@ final class CancellationCheck implements AutoCloseable {
 
     private long confirmedEndOrdinal;
 
-    CancellationCheck(SessionContext context, RowMatcher matcher, Runnable wakeUpHandler) {
+    CancellationCheck(SessionContext context, JournalCounters counters, RowMatcher matcher, Runnable wakeUpHandler) {
         this.context = context;
+        this.counters = counters;
         this.matcher = matcher;
         this.wakeUpHandler = wakeUpHandler;
     }
@@ -56,8 +59,13 @@ final class CancellationCheck implements AutoCloseable {
         } else if (history != null && endOrdinal >= history.nextOrdinal()) {
             endDiscovery();
         }
-        if (heldReceipts.stream().anyMatch(matcher::isRequestedCancellation)
-                && heldReceipts.stream().anyMatch(matcher::isForeign)) {
+        long lowestSequence = heldReceipts.stream()
+                .filter(matcher::isRequestedCancellation)
+                .mapToLong(receipt -> receipt.leaf().sequence())
+                .reduce(Long.MAX_VALUE, Math::min);
+        if (lowestSequence < counters.foreignEndSequence
+                || (lowestSequence != Long.MAX_VALUE
+                        && heldReceipts.stream().anyMatch(matcher::isFromAnotherJournal))) {
             matcher.displaceRows();
         }
         List<Receipt> released = new ArrayList<>();

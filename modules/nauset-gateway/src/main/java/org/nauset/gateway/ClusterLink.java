@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,6 +63,7 @@ final class ClusterLink implements AutoCloseable {
     private volatile @Nullable RuntimeException failure;
     private @Nullable Gateway gateway;
     private long sentFenceEndSequence;
+    private long sentMarkerEndSequence;
 
     ClusterLink(SessionContext context, JournalCounters counters, PendingTable table, Runnable wakeUpHandler) {
         this.context = context;
@@ -69,7 +71,7 @@ final class ClusterLink implements AutoCloseable {
         this.table = table;
         this.wakeUpHandler = wakeUpHandler;
         inheritedFenceEndSequence = counters.fenceEndSequence;
-        fenceStartSequence = counters.nextSequence;
+        fenceStartSequence = counters.deferredEndSequence == 0 ? counters.nextSequence : counters.deferredStartSequence;
         sentFenceEndSequence = fenceStartSequence;
     }
 
@@ -93,6 +95,12 @@ final class ClusterLink implements AutoCloseable {
             }
         }
         return taken;
+    }
+
+    /** Whether a validator has claimed, since the last receipt, that a number within the window would add too many gaps. */
+    boolean isAtGapLimit() {
+        ClientException error = gateway == null ? null : gateway.getLastError();
+        return error != null && error.getCode() == ErrorCode.BEYOND_WINDOW;
     }
 
     boolean hasQueuedReceipts() {
@@ -129,16 +137,16 @@ final class ClusterLink implements AutoCloseable {
     /**
      * Sends what the journal has committed.
      *
-     * @param fenceTag null until the session's fence has started
      * @param signableEndSequence no row is signed from this number on
      */
-    void sendChanges(GatewayStart knownHistory, @Nullable Bytes fenceTag, long signableEndSequence) {
+    void sendChanges(GatewayStart knownHistory, Fence fence, long signableEndSequence) {
         try {
             long endSequence = Math.min(signableEndSequence, getWindowEndSequence());
             Gateway opened = gateway == null ? openGateway(knownHistory, endSequence) : gateway;
             sendRows(opened, endSequence);
+            Bytes fenceTag = fence.getTag();
             if (fenceTag != null) {
-                sendFence(opened, knownHistory, fenceTag);
+                sendFence(opened, knownHistory, fenceTag, fence.getOpenMarkerSequences());
             }
         } catch (ClientException error) {
             // The limits have changed since the rows were checked. The next session checks them again.
@@ -170,7 +178,7 @@ final class ClusterLink implements AutoCloseable {
         });
         resumedKeys.clear();
         if (inheritedFenceEndSequence > getWindowEndSequence()) {
-            sentFenceEndSequence = getWindowEndSequence();
+            sentFenceEndSequence = Math.min(sentFenceEndSequence, getWindowEndSequence());
         }
         // The revocation of a key that was never enrolled has the ordinal that an enrolment would have.
         boolean mayLackEnrolment = knownHistory.equals(HistoryDiscovery.REVOKED_HISTORY)
@@ -235,10 +243,12 @@ final class ClusterLink implements AutoCloseable {
         }
     }
 
-    private void sendFence(Gateway opened, GatewayStart knownHistory, Bytes tag) {
+    private void sendFence(Gateway opened, GatewayStart knownHistory, Bytes tag, NavigableSet<Long> markerSequences) {
         abandonedSequences.forEach(sequence -> cancelFenceSequence(opened, sequence, Bytes.EMPTY));
         abandonedSequences.clear();
-        long endSequence = Math.min(counters.fenceEndSequence, getWindowEndSequence());
+        long endSequence = Math.min(
+                markerSequences.isEmpty() ? counters.fenceEndSequence : counters.deferredStartSequence,
+                getWindowEndSequence());
         if (sentFenceEndSequence < endSequence) {
             for (long sequence : listFenceSequences(knownHistory, sentFenceEndSequence, endSequence)) {
                 Bytes innerTag = (sequence == fenceStartSequence && !tag.isEmpty())
@@ -247,6 +257,12 @@ final class ClusterLink implements AutoCloseable {
                 cancelFenceSequence(opened, sequence, sequence == counters.fenceEndSequence - 1 ? tag : innerTag);
             }
             sentFenceEndSequence = endSequence;
+        }
+        for (long sequence : markerSequences.headSet(getWindowEndSequence())) {
+            if (sequence >= sentMarkerEndSequence) {
+                cancelFenceSequence(opened, sequence, tag);
+                sentMarkerEndSequence = sequence + 1;
+            }
         }
     }
 
@@ -276,10 +292,7 @@ final class ClusterLink implements AutoCloseable {
 
     /** A higher number could not become final before the lowest row, and would only fill the gateway's in-flight limit. */
     private long getWindowEndSequence() {
-        return table.getCount() == 0
-                ? Long.MAX_VALUE
-                : table.getLowestSequence()
-                        + context.committees().getCommittee().parameters().sequenceWindow();
+        return table.getCount() == 0 ? Long.MAX_VALUE : table.getLowestSequence() + context.getSequenceWindow();
     }
 
     private static long getFirstSequence(NavigableMap<Long, PendingKey> keys) {

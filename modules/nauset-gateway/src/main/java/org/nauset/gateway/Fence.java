@@ -1,6 +1,12 @@
 package org.nauset.gateway;
 
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.gateway.internal.journal.Journal;
@@ -18,20 +24,24 @@ import org.slf4j.LoggerFactory;
  * within this copy's reservation, or the order has a foreign entry, which no row accounts for. Only then must the fence span
  * maxPendingSpan numbers. Its last number carries the session's random tag, whose receipt proves that the session has seen every
  * earlier entry, whatever the validators have said about the history, and that no other session starts from the same number.
- * Before protocol version 3, a random length and the session's first instruction stand in for the tag.
+ * The tag is ordered before the other numbers, as the {@link FenceMarker}. Before protocol version 3, a random marker replaces it.
  */
 final class Fence {
     private static final Logger LOGGER = LoggerFactory.getLogger(Fence.class);
+    private static final int MAX_SAVED_TAG_COUNT = 64;
 
     private final SessionContext context;
     private final Journal journal;
     private final JournalCounters counters;
     private final Bytes startTag;
+    private final FenceMarker marker;
+    private final long sessionStartSequence;
+    private final boolean isInheritedFenceSealed;
     /** Null until the start; empty before protocol version 3. */
     private @Nullable Bytes tag;
 
+    private long markerDeadlineNanos;
     private boolean isTagFinal;
-    private boolean hasFinalInstruction;
     private boolean hasWarned;
     private long highestFinalSequence = -1;
 
@@ -40,12 +50,17 @@ final class Fence {
         this.journal = journal;
         counters = journal.getCounters();
         startTag = context.createFenceStartTag();
+        marker = new FenceMarker(counters);
+        sessionStartSequence = counters.nextSequence;
+        isInheritedFenceSealed = counters.sealedEndSequence >= counters.fenceEndSequence;
     }
 
     void startFence(GatewayStart history) {
-        tag = context.supportsTags()
-                ? context.createTag(Tags.Kind.SESSION, UUID.randomUUID().toString())
-                : Bytes.EMPTY;
+        long firstSequence = tag == null ? sessionStartSequence : counters.nextSequence;
+        if (isInheritedFenceSealed) {
+            counters.sealedEndSequence = sessionStartSequence;
+        }
+        tag = context.supportsTags() ? createSessionTag() : Bytes.EMPTY;
         long reservedEndSequence = Math.max(
                 counters.reservedEndSequence,
                 counters.nextSequence + context.limits().minReservedCount());
@@ -53,29 +68,85 @@ final class Fence {
             coverPendingSpan(history.nextSequence());
         }
         extendFence(reservedEndSequence);
-        if (tag.isEmpty()) {
-            counters.hasUntaggedSession = true;
-            // Of two sessions that start together, the one with the shorter fence then sees the other.
-            journal.extendFence(
-                    counters.fenceEndSequence + context.limits().fencePadding().getAsInt());
+        counters.hasUntaggedSession |= tag.isEmpty();
+        List<Integer> offsets = tag.isEmpty() ? context.limits().markerOffsets().get() : List.of(0);
+        journal.extendFence(counters.fenceEndSequence + offsets.get(offsets.size() - 1));
+        marker.startMarker(firstSequence, offsets, history, context.getSequenceWindow());
+        markerDeadlineNanos = System.nanoTime() + context.limits().gapTimeout().toNanos();
+        if (!tag.isEmpty() && !marker.isExclusive()) {
+            marker.abandonMarker();
         }
     }
 
-    /** Gets the sequence number of each row whose instruction is final. */
-    void recordInstruction(long sequence) {
-        hasFinalInstruction |= isTagFinal && sequence >= counters.fenceEndSequence;
+    /** A marker needs a gap, which a member at its limit lacks. With tags, exactly once does not depend on it. */
+    boolean abandonLateMarker() {
+        if (marker.getOpenSequences().isEmpty()
+                || !context.supportsTags()
+                || markerDeadlineNanos - System.nanoTime() > 0) {
+            return false;
+        }
+        marker.abandonMarker();
+        journal.markChanged();
+        return true;
     }
 
-    /** Whether another session may start from the same number, so that this one must sign one new row at a time. */
+    /** Records that every open number of the fence gets a cancellation, unless a foreign entry has preceded. */
+    void sealFence() {
+        counters.sealedEndSequence = counters.fenceEndSequence;
+        journal.markChanged();
+    }
+
+    void completeFence() {
+        counters.foreignEndSequence = 0;
+        counters.fenceTagSubjects = "";
+        sealFence();
+    }
+
+    /** Whether each entry of history that the journal lacks is a signed row's, or else ends no key. */
+    boolean excludesLostKeys(GatewayStart history) {
+        if (counters.foreignEndSequence != 0
+                || history.nextSequence() > counters.ownFenceEndSequence
+                || !HistoryDiscovery.isConsistent(history, context.getFirstOrdinal())) {
+            return false;
+        }
+        if (counters.deferredEndSequence == 0) {
+            return counters.sealedEndSequence >= history.nextSequence();
+        }
+        // Another instance reaches the marker only through these numbers.
+        return counters.sealedEndSequence >= counters.deferredStartSequence
+                && LongStream.range(
+                                Math.min(counters.signableEndSequence, counters.deferredStartSequence),
+                                counters.deferredEndSequence)
+                        .noneMatch(sequence -> HistoryDiscovery.isFinal(sequence, history));
+    }
+
+    /** The other numbers are signed only once these are final. */
+    NavigableSet<Long> getOpenMarkerSequences() {
+        return marker.getOpenSequences();
+    }
+
+    /** Whether another session's fence may have the same end, so that a further fence must follow this one. */
     boolean mayBeShared() {
-        return tag != null && tag.isEmpty() && !hasFinalInstruction;
+        return tag != null && tag.isEmpty() && !marker.isExclusive();
     }
 
-    /** Whether the untagged cancellation, which matches no row, may be from this journal. */
-    boolean mayBeOwnCancellation(EntryLeaf leaf, boolean hasRow, GatewayStart history) {
+    /** Whether the entry is from a later fence. Without tags, two instances would repeat their fences for ever unless one stops. */
+    boolean isSupersededBy(EntryLeaf leaf) {
+        return tag != null
+                && tag.isEmpty()
+                && marker.getOpenSequences().isEmpty()
+                && leaf.sequence() >= counters.fenceEndSequence
+                && Tags.isUntaggedCancellation(leaf);
+    }
+
+    /** Whether the untagged cancellation, which does not match the row with its number, may be from this journal. */
+    boolean mayBeOwnCancellation(EntryLeaf leaf, @Nullable PendingKey pending, GatewayStart history) {
+        if (marker.isUnsigned(leaf.sequence())) {
+            return false;
+        }
         return leaf.ordinal() >= history.nextOrdinal()
-                ? leaf.sequence() < counters.fenceEndSequence
-                : leaf.sequence() < counters.ownFenceEndSequence && !hasRow;
+                ? leaf.sequence() < counters.fenceEndSequence && (pending == null || pending.isDisplaced)
+                : leaf.sequence() < counters.ownFenceEndSequence && pending == null;
     }
 
     @Nullable
@@ -89,11 +160,22 @@ final class Fence {
 
     /** Whether the entry, whose number has no row, may be one of this journal's cancellations and needs no further one. */
     boolean isOwnEntry(EntryLeaf leaf) {
-        return leaf.sequence() < counters.fenceEndSequence && (isInnerCancellation(leaf) || hasOwnTag(leaf));
+        return leaf.sequence() < (tag == null ? sessionStartSequence : counters.fenceEndSequence)
+                && !marker.isUnsigned(leaf.sequence())
+                && (isInnerCancellation(leaf) || hasOwnTag(leaf));
+    }
+
+    /** Whether the entry is the tag of an earlier session that did not complete its fence. */
+    boolean isInheritedTag(EntryLeaf leaf) {
+        return Tags.findKind(leaf) == Tags.Kind.SESSION
+                && streamTagSubjects()
+                        .anyMatch(subject ->
+                                Tags.isCancellationWith(leaf, context.createTag(Tags.Kind.SESSION, subject)));
     }
 
     /** Gets every entry that has a sequence number. */
     void recordEntry(EntryLeaf leaf, boolean isForeign, GatewayStart history) {
+        marker.recordSequence(leaf.sequence());
         highestFinalSequence = Math.max(highestFinalSequence, leaf.sequence());
         if (tag != null && leaf.sequence() >= counters.fenceEndSequence - 1 && !isTagFinal) {
             if (hasOwnTag(leaf)) {
@@ -113,6 +195,18 @@ final class Fence {
         } else {
             coverPendingSpan(Math.max(history.nextSequence(), leaf.sequence() + 1));
         }
+    }
+
+    private Bytes createSessionTag() {
+        String subject = UUID.randomUUID().toString();
+        counters.fenceTagSubjects = Stream.concat(Stream.of(subject), streamTagSubjects())
+                .limit(MAX_SAVED_TAG_COUNT)
+                .collect(Collectors.joining(" "));
+        return context.createTag(Tags.Kind.SESSION, subject);
+    }
+
+    private Stream<String> streamTagSubjects() {
+        return Splitter.on(' ').omitEmptyStrings().splitToStream(counters.fenceTagSubjects);
     }
 
     /** Whether the entry may be any fence's, below its last number. */

@@ -52,6 +52,16 @@ final class HistoryDiscovery implements AutoCloseable {
         this.wakeUpHandler = wakeUpHandler;
     }
 
+    /** Whether history has one ordinal for each final number. Validators answer at different heights while entries become final. */
+    static boolean isConsistent(GatewayStart history, long firstOrdinal) {
+        return history.nextSequence() - history.cancelledSequences().size() == history.nextOrdinal() - firstOrdinal;
+    }
+
+    static boolean isFinal(long sequence, GatewayStart history) {
+        return sequence < history.nextSequence()
+                && !history.cancelledSequences().contains(sequence);
+    }
+
     void startThread() {
         thread.setDaemon(true);
         thread.start();
@@ -94,10 +104,7 @@ final class HistoryDiscovery implements AutoCloseable {
     private boolean tryDiscovery() {
         try {
             GatewayStart discovered = query.get();
-            // Validators answer at different heights while entries become final.
-            long finalCount =
-                    discovered.nextSequence() - discovered.cancelledSequences().size();
-            if (finalCount == discovered.nextOrdinal() - firstOrdinal
+            if (isConsistent(discovered, firstOrdinal)
                     || discovered.nextSequence() > exactEndSequence
                     || ++inconsistentCount > MAX_INCONSISTENT_COUNT) {
                 history = discovered;

@@ -48,6 +48,7 @@ final class Orphans {
         for (KeyBinding binding : prunedBindings) {
             PendingKey key = new PendingKey(
                     new PendingRow(binding, Bytes.EMPTY, false, PendingRow.CancelRequest.NONE), gatewayId);
+            key.applyDisplacement(journal.getCounters());
             if (key.matchesReceipt(Objects.requireNonNull(orphansBySequence.get(binding.sequence())))) {
                 outcomes.add(new OutcomeRow(binding, orphansBySequence.remove(binding.sequence()), false));
             }
@@ -91,7 +92,7 @@ final class Orphans {
         for (long sequence : listSequences(computeTagDigest(Tags.Kind.KEY, request))) {
             // A key's tag has no orphan after it if a fence has cancelled the instruction, which nobody was told.
             Receipt receipt = journal.findOrphan(sequence + 1);
-            if (receipt != null && hasKeyTag(receipt)) {
+            if (receipt != null && hasKeyTag(journal, receipt)) {
                 newest = selectLater(newest, receipt);
             }
         }
@@ -107,7 +108,7 @@ final class Orphans {
     private @Nullable Receipt findUntagged(Digest payloadDigest) throws SQLException {
         for (long sequence : listSequences(payloadDigest)) {
             Receipt receipt = Objects.requireNonNull(journal.findOrphan(sequence));
-            if (receipt.leaf().kind() == EntryKind.INSTRUCTION && !hasKeyTag(receipt)) {
+            if (receipt.leaf().kind() == EntryKind.INSTRUCTION && !hasKeyTag(journal, receipt)) {
                 return receipt;
             }
         }
@@ -124,7 +125,7 @@ final class Orphans {
     }
 
     /** No instance signs a key's entry before its tag is final. */
-    private boolean hasKeyTag(Receipt receipt) throws SQLException {
+    static boolean hasKeyTag(Journal journal, Receipt receipt) throws SQLException {
         Receipt previous = journal.findOrphan(receipt.leaf().sequence() - 1);
         return previous != null
                 && Tags.findKind(previous.leaf()) == Tags.Kind.KEY

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.PendingRow;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
@@ -49,6 +50,16 @@ final class PendingKey {
 
     long getLowestOpenSequence() {
         return binding.sequence() - (hasOpenKeyTag ? 1 : 0);
+    }
+
+    /** Returns whether another journal has displaced the row. */
+    boolean applyDisplacement(JournalCounters counters) {
+        if (binding.sequence() < counters.displacedEndSequence) {
+            isDisplaced = true;
+            isUnsigned =
+                    counters.missingFenceCount == 0 && getLowestOpenSequence() >= counters.displacedUnsignedSequence;
+        }
+        return isDisplaced;
     }
 
     /** Returns false if a cancellation was requested already. */

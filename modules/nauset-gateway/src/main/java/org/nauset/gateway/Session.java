@@ -3,8 +3,10 @@ package org.nauset.gateway;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
@@ -53,6 +55,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     /** The rows that the link has not been told about. */
     private final List<PendingKey> changedKeys = new ArrayList<>();
 
+    /** The keys that were pending when the revocation counted as pruned. */
+    private final Set<String> prunedKeys = new HashSet<>();
+
     private Phase phase = Phase.RECOVERING;
     /** The end of the highest reservation of a final row. */
     private long confirmedEndSequence;
@@ -74,12 +79,12 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 .forEach(row ->
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
-        unattributedEntries = new UnattributedEntries(context, counters);
+        unattributedEntries = new UnattributedEntries(context, journal);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
         // Pruned receipts can be skipped only if the pending rows account for each of them.
         discovery =
                 new HistoryDiscovery(context, table.getCount() == 0 ? -1 : counters.signableEndSequence, wakeUpHandler);
-        cancellationCheck = new CancellationCheck(context, this, wakeUpHandler);
+        cancellationCheck = new CancellationCheck(context, counters, this, wakeUpHandler);
         changedKeys.addAll(table.listKeys());
         markDisplacedKeys();
         if (counters.revocation == null) {
@@ -97,7 +102,13 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
             recordReceipts(takeReceipts(maxCount, history), history);
             cancelUnorderableKeys();
-            if (fence.getTag() == null && isFenceDue(history)) {
+            fence.abandonLateMarker();
+            // An instruction is signed only after its tag's receipt, on which no other instance acts after the
+            // session's tag.
+            if (phase != Phase.ACTIVE && fence.isTagFinal() && !unattributedEntries.mayHaveUntaggedKeys()) {
+                fence.sealFence();
+            }
+            if (fence.getTag() == null ? isFenceDue(history) : (fence.mayBeShared() && isRecovered())) {
                 fence.startFence(history);
             }
             if (counters.nextOrdinal >= history.nextOrdinal()
@@ -105,20 +116,24 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 journal.confirmFence();
             }
         }
-        if (isRevoked() || isRecovered()) {
+        if (isRevoked()) {
             phase = Phase.ACTIVE;
+        } else if (phase != Phase.ACTIVE && !fence.mayBeShared() && isRecovered()) {
+            phase = Phase.ACTIVE;
+            fence.completeFence();
         }
+        requests.removeIf(this::refusePrunedKey);
         RequestBatch batch = new RequestBatch(journal, table, context, createStatus(), this::checkUnknownKey);
         batch.writeRequests(requests);
         batch.getChangedKeys().forEach(changedKeys::add);
         long signableEndSequence = computeSignableEndSequence();
-        if (history != null) {
+        if (history != null && !isRevoked()) {
             queueChangedKeys();
             journal.extendSignableRange(signableEndSequence);
         }
         journal.commitChanges();
         if (history != null && !isRevoked()) {
-            link.sendChanges(history, fence.getTag(), signableEndSequence);
+            link.sendChanges(history, fence, signableEndSequence);
         }
         batch.sendReplies();
     }
@@ -143,23 +158,37 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         PendingKey pending = Tags.isUntaggedCancellation(receipt.leaf())
                 ? table.findBySequence(receipt.leaf().sequence())
                 : null;
-        return pending != null && pending.matchesReceipt(receipt);
+        // Another journal's marker is above the signable range, and precedes the rest of its fence.
+        return pending != null
+                && receipt.leaf().sequence() < counters.signableEndSequence
+                && pending.matchesReceipt(receipt);
     }
 
     @Override
-    public boolean isForeign(Receipt receipt) {
+    public boolean isFromAnotherJournal(Receipt receipt) {
+        return isForeign(receipt) && !fence.isInheritedTag(receipt.leaf());
+    }
+
+    private boolean isForeign(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
         if (leaf.kind().isRegistration()) {
             return false;
         }
         PendingKey pending = table.findBySequence(leaf.sequence());
-        return pending == null ? !fence.isOwnEntry(leaf) : !pending.matchesReceipt(receipt);
+        if (pending == null) {
+            return !fence.isOwnEntry(leaf);
+        }
+        return !(Tags.isUntaggedCancellation(leaf)
+                ? isRequestedCancellation(receipt)
+                : pending.matchesReceipt(receipt));
     }
 
     @Override
     public void displaceRows() {
         if (table.getLowestSequence() >= counters.displacedEndSequence) {
-            counters.displacedUnsignedSequence = counters.signableEndSequence;
+            counters.displacedUnsignedSequence =
+                    Math.max(counters.displacedUnsignedSequence, counters.signableEndSequence);
+            counters.missingFenceCount = context.limits().minReservedCount() + 1L;
         }
         counters.displacedEndSequence = counters.nextSequence;
         markDisplacedKeys();
@@ -185,15 +214,28 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     /** Throws if an entry that the journal could not read or attribute may be the key's outcome. */
     private void checkUnknownKey(String key) {
         if (isRevocationPruned) {
-            throw new ClientException(
-                    ErrorCode.PRUNED,
-                    "the gateway key is revoked, and the validators have pruned its receipts from ordinal="
-                            + counters.nextOrdinal + "; idempotency_key=" + key + " was not submitted now");
+            throw createPrunedRevocationError(key);
         }
         String refusal = unattributedEntries.describeRefusal();
         if (refusal != null) {
             throw new AmbiguousKeyException("idempotency_key=" + key + " was not submitted: " + refusal);
         }
+    }
+
+    private ClientException createPrunedRevocationError(String key) {
+        return new ClientException(
+                ErrorCode.PRUNED,
+                "the gateway key is revoked, and the validators have pruned its receipts from ordinal="
+                        + counters.nextOrdinal + "; idempotency_key=" + key + " was not submitted now");
+    }
+
+    /** Returns whether it has answered the request. */
+    private boolean refusePrunedKey(Request request) {
+        boolean isPruned = prunedKeys.contains(request.key());
+        if (isPruned) {
+            request.reply().completeExceptionally(createPrunedRevocationError(request.key()));
+        }
+        return isPruned;
     }
 
     private String describePhase() {
@@ -202,6 +244,10 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                     ? "the gateway key is revoked"
                     : Objects.requireNonNullElse(
                             unattributedEntries.describeRefusal(), "this instance holds the journal");
+        }
+        if (link.isAtGapLimit() && !fence.getOpenMarkerSequences().isEmpty()) {
+            return "the member is at its limit of sequence gaps, at which the gateway's start needs protocol_version="
+                    + Committee.TAG_PROTOCOL_VERSION;
         }
         if (link.getGateway() != null) {
             return "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;
@@ -242,7 +288,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             replayDeadlineNanos = System.nanoTime() + REPLAY_STALL_TIMEOUT.toNanos();
         }
         return counters.nextOrdinal >= history.nextOrdinal()
-                || (replayDeadlineNanos - System.nanoTime() <= 0 && !canSkipReceipts(history));
+                || (replayDeadlineNanos - System.nanoTime() <= 0 && !lacksOnlyRowReceipts(history));
     }
 
     private boolean isWaitingForActivation() {
@@ -258,11 +304,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             confirmedEndSequence = Math.max(confirmedEndSequence, counters.fenceEndSequence);
         }
         long lowestSequence = Math.min(table.getLowestSequence(), counters.nextSequence);
-        long endSequence =
-                Math.max(confirmedEndSequence, lowestSequence + context.limits().minReservedCount());
-        return fence.mayBeShared()
-                ? Math.min(endSequence, Math.max(lowestSequence, counters.fenceEndSequence) + 1)
-                : endSequence;
+        return Math.max(confirmedEndSequence, lowestSequence + context.limits().minReservedCount());
     }
 
     /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
@@ -287,12 +329,18 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         } catch (ClientException error) {
             if (error.getCode() == ErrorCode.PRUNED && history.equals(HistoryDiscovery.REVOKED_HISTORY)) {
                 isRevocationPruned = true;
-                recordPrunedKeys(table.listKeys());
+                // The rows stay in the journal, so that a later session can still match each receipt in its order.
+                for (PendingKey pending : table.listKeys()) {
+                    prunedKeys.add(pending.binding.key());
+                    removePrunedKey(pending);
+                }
                 return List.of();
             }
             if (error.getCode() == ErrorCode.PRUNED && canSkipReceipts(history)) {
                 if (retainedReceipts == null) {
-                    retainedReceipts = new RetainedReceipts(context, history, listDecidedKeys(history));
+                    LOGGER.warn("Searching for retained receipts after the pruned ordinal={}", counters.nextOrdinal);
+                    retainedReceipts =
+                            new RetainedReceipts(context, history, counters.nextOrdinal, listDecidedKeys(history));
                 }
                 if (!retainedReceipts.isComplete()) {
                     return List.of();
@@ -309,8 +357,13 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         }
     }
 
-    /** Whether signed pending rows account for every receipt up to the end of history. */
     private boolean canSkipReceipts(GatewayStart history) {
+        return lacksOnlyRowReceipts(history)
+                || (history.nextOrdinal() > counters.nextOrdinal && fence.excludesLostKeys(history));
+    }
+
+    /** Whether signed pending rows account for every receipt up to the end of history. */
+    private boolean lacksOnlyRowReceipts(GatewayStart history) {
         long missingCount = history.nextOrdinal() - counters.nextOrdinal;
         return missingCount > 0
                 && missingCount
@@ -321,13 +374,14 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
 
     private List<PendingKey> listDecidedKeys(GatewayStart history) {
         return table.listKeys().stream()
-                .filter(pending -> isFinal(pending.binding.sequence(), history))
+                .filter(pending -> HistoryDiscovery.isFinal(pending.binding.sequence(), history))
                 .toList();
     }
 
     private List<PendingKey> listTaggedKeys(GatewayStart history) {
         return table.listKeys().stream()
-                .filter(pending -> pending.hasOpenKeyTag && isFinal(pending.getLowestOpenSequence(), history))
+                .filter(pending ->
+                        pending.hasOpenKeyTag && HistoryDiscovery.isFinal(pending.getLowestOpenSequence(), history))
                 .toList();
     }
 
@@ -341,6 +395,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             // If the journal is a copy, another instance's instruction may have taken a number of the fence.
             unattributedEntries.recordEntry(history.nextOrdinal() - 1, System.currentTimeMillis());
             displaceRows();
+            counters.missingFenceCount = 0;
+            markDisplacedKeys();
         }
         List<PendingKey> taggedKeys = listTaggedKeys(history);
         taggedKeys.forEach(pending -> pending.hasOpenKeyTag = false);
@@ -355,8 +411,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         for (PendingKey pending : decidedKeys) {
             Receipt receipt = retainedReceipts == null ? null : retainedReceipts.findReceipt(pending);
             outcomes.add(new OutcomeRow(pending.binding, receipt, false));
-            table.removeKey(pending);
-            pending.failWaiters("the validators have pruned receipts of the gateway key; ask for the key again");
+            removePrunedKey(pending);
         }
         journal.removePendingRows(
                 decidedKeys.stream().map(pending -> pending.binding.sequence()).toList());
@@ -366,9 +421,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 outcomes.stream().filter(row -> row.receipt() == null).count());
     }
 
-    private static boolean isFinal(long sequence, GatewayStart history) {
-        return sequence < history.nextSequence()
-                && !history.cancelledSequences().contains(sequence);
+    private void removePrunedKey(PendingKey pending) {
+        table.removeKey(pending);
+        pending.failWaiters("the validators have pruned receipts of the gateway key; ask for the key again");
     }
 
     private void recordReceipts(List<Receipt> receipts, GatewayStart history) throws SQLException {
@@ -388,6 +443,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 }
                 if (!isForeign && Tags.findKind(leaf) == Tags.Kind.KEY) {
                     pending.hasOpenKeyTag = false;
+                    counters.displacedUnsignedSequence =
+                            Math.max(counters.displacedUnsignedSequence, pending.binding.sequence() + 1);
                     taggedRows.add(pending.toRow());
                     link.queueKey(pending);
                     continue;
@@ -400,13 +457,11 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 } else if (pending.isDisplaced && leaf.kind() == EntryKind.REVOCATION) {
                     pending.failWaiters("another instance may have decided the key; submit it again");
                 } else {
-                    if (leaf.kind() == EntryKind.INSTRUCTION) {
-                        fence.recordInstruction(leaf.sequence());
-                    }
                     pending.completeWaiters(receipt);
                     outcomes.add(new OutcomeRow(pending.binding, receipt, false));
                 }
             }
+            countDisplacingCancellation(leaf);
             if (leaf.kind() == EntryKind.REVOCATION) {
                 counters.revocation = receipt;
             } else if (isForeign && !Tags.isUntaggedCancellation(leaf) && Tags.findKind(leaf) != Tags.Kind.SESSION) {
@@ -427,18 +482,21 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     }
 
     /** Returns whether the entry is foreign. An active instance stops at one; its next start finds it again. */
-    private boolean checkEntry(Receipt receipt, GatewayStart history) {
+    private boolean checkEntry(Receipt receipt, GatewayStart history) throws SQLException {
         EntryLeaf leaf = receipt.leaf();
         PendingKey pending = table.findBySequence(leaf.sequence());
         boolean isForeign = isForeign(receipt);
-        if (phase == Phase.ACTIVE && isForeign) {
+        if (isForeign && (phase == Phase.ACTIVE || fence.isSupersededBy(leaf))) {
             throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()
                     + " is not from this journal; another process has used the gateway key");
         }
         boolean mayBeForeign = (phase != Phase.ACTIVE && Tags.isUntaggedCancellation(leaf))
-                ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending != null, history)
+                ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending, history)
                 : isForeign;
         unattributedEntries.recordReceipt(receipt, mayBeForeign);
+        if (isForeign && Tags.findKind(leaf) != Tags.Kind.SESSION) {
+            counters.foreignEndSequence = Math.max(counters.foreignEndSequence, leaf.sequence() + 1);
+        }
         if (phase != Phase.ACTIVE) {
             fence.recordEntry(leaf, isForeign, history);
         }
@@ -466,12 +524,20 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         }
     }
 
+    /** Another journal has keys under these rows only if no foreign entry has made its fence longer, so that all of it is cancellations. */
+    private void countDisplacingCancellation(EntryLeaf leaf) {
+        if (counters.missingFenceCount > 0
+                && leaf.sequence() < counters.displacedEndSequence
+                && (Tags.isUntaggedCancellation(leaf) || Tags.findKind(leaf) == Tags.Kind.SESSION)
+                && --counters.missingFenceCount == 0) {
+            markDisplacedKeys();
+        }
+    }
+
     /** The other journal's fence ends with the numbers that this one could sign, so its later rows are still open. */
     private void markDisplacedKeys() {
         for (PendingKey pending : table.listKeys()) {
-            if (pending.binding.sequence() < counters.displacedEndSequence) {
-                pending.isDisplaced = true;
-                pending.isUnsigned = pending.getLowestOpenSequence() >= counters.displacedUnsignedSequence;
+            if (pending.applyDisplacement(counters)) {
                 link.queueKey(pending);
             }
         }

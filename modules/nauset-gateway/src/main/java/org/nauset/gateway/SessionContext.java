@@ -1,10 +1,10 @@
 package org.nauset.gateway;
 
-import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.IntSupplier;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -31,17 +31,24 @@ record SessionContext(
      * @param minReservedCount an instance may always sign this many numbers from its lowest open one
      * @param discoveryTimeout bounds one attempt to find the end of the key's history
      * @param journalTimeout an instance whose database has not answered for this long refuses requests
-     * @param fencePadding draws the count of further numbers in a fence without a tag
+     * @param gapTimeout bounds each wait for a tag that may be at the limit of gaps
+     * @param markerOffsets draws the marker of a fence without a tag
      */
     record Limits(
             int maxPendingSpan,
             int minReservedCount,
             Duration discoveryTimeout,
             Duration journalTimeout,
-            IntSupplier fencePadding) {
+            Duration gapTimeout,
+            Supplier<List<Integer>> markerOffsets) {
         /** The span is 3 s at 5,000 keys per second. The journal's timeout is below that of a standby's takeover. */
         static final Limits DEFAULTS = new Limits(
-                32_768, 64, Duration.ofSeconds(60), Duration.ofSeconds(4), () -> new SecureRandom().nextInt(1024));
+                32_768,
+                64,
+                Duration.ofSeconds(60),
+                Duration.ofSeconds(4),
+                Duration.ofSeconds(2),
+                FenceMarker::drawOffsets);
     }
 
     Journal openJournal(Database database, boolean mayCreate, Runnable progressHandler) throws SQLException {
@@ -85,6 +92,10 @@ record SessionContext(
                 ? "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has "
                         + protocolVersion
                 : null;
+    }
+
+    int getSequenceWindow() {
+        return committees.getCommittee().parameters().sequenceWindow();
     }
 
     int getMaxPayloadBytes() {

@@ -1,12 +1,17 @@
 package org.nauset.gateway;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalCounters;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,19 +26,32 @@ final class UnattributedEntries {
     private static final Duration MAX_OUTAGE = Duration.ofDays(7);
 
     private final SessionContext context;
+    private final Journal journal;
     private final JournalCounters counters;
+    /** The open numbers that the foreign key tags of this session name. */
+    private final Set<Long> taggedSequences = new HashSet<>();
 
-    UnattributedEntries(SessionContext context, JournalCounters counters) {
+    UnattributedEntries(SessionContext context, Journal journal) {
         this.context = context;
-        this.counters = counters;
+        this.journal = journal;
+        counters = journal.getCounters();
     }
 
-    /** Gets each entry that has a sequence number. No instance adds a key without a tag above a key's tag, whatever the block's version. */
-    void recordReceipt(Receipt receipt, boolean isForeign) {
+    /** Gets each entry that has a sequence number. Only release 0.2.0 adds a key without a tag above a key's tag. */
+    void recordReceipt(Receipt receipt, boolean isForeign) throws SQLException {
         EntryLeaf leaf = receipt.leaf();
         BlockHeader header = receipt.checkpoint().header();
+        if (isForeign && Tags.findKind(leaf) == Tags.Kind.KEY) {
+            taggedSequences.add(leaf.sequence() + 1);
+        }
+        boolean hasTag = taggedSequences.remove(leaf.sequence());
         if (leaf.sequence() >= counters.firstTagSequence) {
-            return;
+            boolean isInstruction = leaf.kind() == EntryKind.INSTRUCTION || leaf.isExpiry();
+            if (!isForeign || !isInstruction || hasTag || Orphans.hasKeyTag(journal, receipt)) {
+                return;
+            }
+            counters.firstTagSequence = Long.MAX_VALUE;
+            counters.firstSessionTagSequence = Long.MAX_VALUE;
         }
         if (Tags.isUntaggedCancellation(leaf)
                 && context.committees().getProtocolVersion(header.height()) < Committee.TAG_PROTOCOL_VERSION) {
@@ -49,6 +67,11 @@ final class UnattributedEntries {
                     leaf.ordinal(),
                     Math.min(System.currentTimeMillis(), header.timestampMillis() + MAX_OUTAGE.toMillis()));
         }
+    }
+
+    /** Whether a lost instance may have added a key without a tag above the journal's rows. */
+    boolean mayHaveUntaggedKeys() {
+        return counters.firstTagSequence == Long.MAX_VALUE && mayHaveUntaggedSession();
     }
 
     /** @param finalMillis the entry was final by this time */
@@ -82,8 +105,12 @@ final class UnattributedEntries {
             // It is part of that fence, or its instance was lost before it could answer.
             return false;
         }
-        // Release 0.2.0 leaves no fence at its first start. Otherwise the entry is from another program, such as
-        // `nauset submit`.
+        // Otherwise the entry is from another program, such as `nauset submit`.
+        return mayHaveUntaggedSession();
+    }
+
+    /** Release 0.2.0 leaves no fence at its first start. */
+    private boolean mayHaveUntaggedSession() {
         return counters.hasUntaggedSession || !context.committees().hasStartedWithTags();
     }
 }

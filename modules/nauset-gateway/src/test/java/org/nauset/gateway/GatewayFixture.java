@@ -32,6 +32,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** Durable gateways on a fake cluster. Closing a gateway writes nothing, so it leaves the journal as a crash does. */
@@ -49,7 +50,8 @@ abstract class GatewayFixture {
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration discoveryTimeout = FakeCluster.TIMEOUT;
     Duration journalTimeout = FakeCluster.TIMEOUT;
-    int fencePaddingCount;
+    Duration gapTimeout = FakeCluster.TIMEOUT;
+    List<Integer> markerOffsets = List.of(0);
     private final List<DurableGateway> gateways = new ArrayList<>();
 
     /** Equal names give the same journal within one test. */
@@ -140,7 +142,7 @@ abstract class GatewayFixture {
     }
 
     SessionContext createContext(JournalSettings journal, Credentials credentials) {
-        int paddingCount = fencePaddingCount;
+        List<Integer> offsets = markerOffsets;
         return new SessionContext(
                 cluster.getContext(),
                 credentials,
@@ -148,7 +150,12 @@ abstract class GatewayFixture {
                 journal,
                 committees,
                 new SessionContext.Limits(
-                        MAX_PENDING_SPAN, MIN_RESERVED_COUNT, discoveryTimeout, journalTimeout, () -> paddingCount));
+                        MAX_PENDING_SPAN,
+                        MIN_RESERVED_COUNT,
+                        discoveryTimeout,
+                        journalTimeout,
+                        gapTimeout,
+                        () -> offsets));
     }
 
     static JournalSettings addFaults(JournalSettings journal, FaultyDatabase.Faults faults) {
@@ -161,6 +168,30 @@ abstract class GatewayFixture {
                 .filter(entry -> entry.kind() == EntryKind.INSTRUCTION)
                 .map(Entry::payload)
                 .toList();
+    }
+
+    /** Orders it whatever the validators' behavior. */
+    void orderCancellation(long sequence) {
+        orderEntry(EntryKind.CANCELLATION, sequence, Bytes.EMPTY);
+    }
+
+    void orderEntry(EntryKind kind, long sequence, Bytes payload) {
+        queueEntry(kind, sequence, payload);
+        waitForEntry(sequence);
+    }
+
+    void queueEntry(EntryKind kind, long sequence, Bytes payload) {
+        cluster.getLedger()
+                .queueEnvelope(Envelope.createUnsigned(
+                        kind, false, cluster.getGatewayCredentials(0).getClientId(), sequence, List.of(payload)));
+    }
+
+    Bytes createKeyTag(String key) {
+        return Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), key);
+    }
+
+    void waitForEntry(long sequence) {
+        waitUntil(() -> cluster.getLedger().getEntries().stream().anyMatch(entry -> entry.sequence() == sequence));
     }
 
     void endCensorship(DurableGateway censored) {

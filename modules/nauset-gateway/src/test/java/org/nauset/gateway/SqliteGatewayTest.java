@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientException;
@@ -20,7 +25,10 @@ import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Outcome;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -111,40 +119,215 @@ class SqliteGatewayTest extends DurableGatewayContract {
         assertThat(probe.getInputStream()).hasContent("held");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "before protocol version 3, equal fences and equal first keys give equal receipts",
-            withExceptions = AssertionError.class)
-    void journalsThatStartTogetherWithoutTagsPayOnce() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+    @ParameterizedTest
+    @ValueSource(ints = {Committee.FIRST_PROTOCOL_VERSION, Committee.EXPIRY_PROTOCOL_VERSION})
+    void journalsThatStartTogetherWithoutTagsPayOnce(int protocolVersion) throws Exception {
+        committees.protocolVersion = protocolVersion;
         setBehavior(Behavior.CENSOR);
-        List<DurableGateway> instances = List.of(openFencingGateway("a"), openFencingGateway("b"));
+        markerOffsets = List.of(0, 2);
+        DurableGateway first = openFencingGateway("a");
+        markerOffsets = List.of(1, 2);
+        List<DurableGateway> instances = List.of(first, openFencingGateway("b"));
         setBehavior(Behavior.HONEST);
-        instances.forEach(instance -> waitForPhase(instance, DurableStatus.Phase.ACTIVE));
-        setBehavior(Behavior.CENSOR);
-        instances.forEach(instance -> submitKeys(instance, 0, 1));
-        setBehavior(Behavior.HONEST);
-        instances.forEach(instance -> payAndCommitKeys(instance, 1));
+        FakeCluster.waitUntil(() -> instances.stream()
+                .noneMatch(instance -> instance.getStatus().phase() == DurableStatus.Phase.RECOVERING));
 
+        // With equal fences and equal first keys, two instances would have equal receipts.
         setBehavior(Behavior.CENSOR);
-        List<DurableSubmission> firstRows = submitKeys(instances.get(0), 1, 1);
-        submitKeys(instances.get(1), 2, 1);
-        List<DurableSubmission> secondRows = submitKeys(instances.get(1), 1, 1);
-        instances.get(0).close();
-        endCensorship(instances.get(1));
-        releaseInstructions(firstRows, 1);
-        releaseInstructions(secondRows, 1);
-        assertThat(listOrderedPayloads()).doesNotHaveDuplicates();
+        assertThat(instances)
+                .filteredOn(instance -> waitForResult(
+                        instance.submit("k0", createPayload(0)).handle((submission, failure) -> failure == null)))
+                .hasSizeLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void keyThatIsCancelledDuringAnotherJournalsFenceIsNotPaid(boolean isRowCopied, boolean isInterrupted)
+            throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "early");
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(first, 0, 1).get(0).sequence();
+        closeConnections(first);
+        String journalName = isRowCopied ? "a" : "early";
+        DurableGateway second = openFencingGateway(journalName);
+        if (isInterrupted) {
+            closeConnections(second);
+        }
+        orderCancellation(sequence);
+        setBehavior(Behavior.HONEST);
+
+        DurableGateway gateway = isInterrupted ? openActiveGateway(journalName) : second;
+        waitForPhase(gateway, DurableStatus.Phase.ACTIVE);
+        assertAmbiguous(gateway, 0);
     }
 
     @Test
-    @ExpectedToFail("a pruned entry under a fenced number may be the payment of a lost key")
-    void journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning() throws Exception {
+    void cancellationAfterAnotherJournalsMarkerIsNotAnswered() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(first, 0, 1).get(0).sequence();
+        waitForResult(first.cancel("k0"));
+        closeConnections(first);
+        orderCancellation(sequence + MIN_RESERVED_COUNT);
+        DurableGateway second = openFencingGateway("a");
+        FakeCluster.waitUntil(() -> second.getStatus().detail().endsWith("ordinal=" + (sequence + 1)));
+        DurableSubmission cancelled = waitForResult(second.find("k0"));
+        orderCancellation(sequence);
+
+        assertRefused(cancelled.outcome(), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void tagOfTheJournalsInterruptedFenceDisplacesNoRow() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        long lastSequence =
+                submitKeys(first, 0, MAX_KEY_COUNT).get(MAX_KEY_COUNT - 1).sequence();
+        waitForResult(first.cancel("k0"));
+        endCensorship(first);
+        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        cluster.getLedger().delayedSequences = sequence -> sequence <= lastSequence;
+        setBehavior(Behavior.WITHHOLD);
+        DurableGateway second = openFencingGateway("a");
+        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() > MIN_RESERVED_COUNT + 1);
+        endCensorship(second);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        waitForEntry(MIN_RESERVED_COUNT + 1);
+
+        DurableGateway third = openActiveGateway("a");
+        assertThat(waitForOutcome(third.find("k0")).status()).isEqualTo(Outcome.Status.CANCELLED);
+        assertThat(listOrderedPayloads()).hasSize(MAX_KEY_COUNT - 1);
+    }
+
+    @Test
+    void restoredRowsKeepTheirReceiptsAfterALostCancellation() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        submitKeys(first, 0, MAX_KEY_COUNT);
+        executeBackup("a", "backup");
+        waitForResult(first.cancel("k0"));
+        endCensorship(first);
+        openActiveGateway("a").close();
+
+        DurableGateway restored = openActiveGateway("backup");
+        for (int index = 1; index < MAX_KEY_COUNT; index++) {
+            assertThat(waitForOutcome(restored.find("k" + index)).status()).isEqualTo(Outcome.Status.FINAL);
+        }
+    }
+
+    @Test
+    void lostUntaggedPaymentAboveAKeysTagRefusesUnknownKeys() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        payAndCommitKeys(first, 1);
+        first.close();
+        orderEntry(EntryKind.INSTRUCTION, cluster.getLedger().getEntries().size(), createPayload(1));
+
+        assertAmbiguous(openActiveGateway("a"), 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 8})
+    void bisectionFindsEveryRetainedReceipt(int prunedCount) throws Exception {
+        int entryCount = 8;
+        for (int sequence = 0; sequence < entryCount; sequence++) {
+            orderCancellation(sequence);
+        }
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(prunedCount));
+
+        try (ReceiptBisection bisection = new ReceiptBisection(
+                createContext(getJournal("a"), cluster.getGatewayCredentials(0)),
+                new GatewayStart(entryCount, entryCount, Map.of(), Set.of()),
+                0)) {
+            FakeCluster.waitUntil(bisection::runStep);
+            for (int sequence = 0; sequence < entryCount; sequence++) {
+                assertThat(bisection.findReceipt(sequence) != null).isEqualTo(sequence >= prunedCount);
+            }
+        }
+    }
+
+    @Test
+    void markerOfALongFenceIsWithinTheSequenceWindow() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.sequenceWindow = 256;
+        markerOffsets = FenceMarker.drawOffsets();
+        openActiveGateway("a").close();
+        int entryCount = cluster.getLedger().getEntries().size();
+        executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
+
+        payKeys(openActiveGateway("a"), 0, 1);
+        assertThat(cluster.getLedger().getEntries().subList(entryCount, entryCount + markerOffsets.size()))
+                .allMatch(entry -> entry.sequence() >= entryCount + 128 && entry.sequence() < entryCount + 256);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Committee.EXPIRY_PROTOCOL_VERSION, Committee.TAG_PROTOCOL_VERSION})
+    void journalThatWasKilledDuringItsMarkerAcceptsNewKeysAfterPruning(int protocolVersion) throws Exception {
+        committees.protocolVersion = protocolVersion;
         interruptFence("a");
-        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(0));
+        orderCancellation(MIN_RESERVED_COUNT);
         pruneHistory();
 
         payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @Test
+    void journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning() throws Exception {
+        interruptFenceAfterItsMarker(0);
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without tags, a pruned entry under a fenced number may be the withheld payment of a lost key",
+            withExceptions = CompletionException.class)
+    void journalThatWasKilledDuringAFenceWithoutTagsAcceptsNewKeysAfterPruning() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        interruptFenceAfterItsMarker(0);
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prunedPaymentThatFollowedTheMarkerRefusesUnknownKeys(boolean hasTag) throws Exception {
+        if (hasTag) {
+            orderEntry(EntryKind.CANCELLATION, 0, createKeyTag("k0"));
+        } else {
+            committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        }
+        cluster.getLedger().delayedSequences = sequence -> sequence == 1;
+        queueEntry(EntryKind.INSTRUCTION, 1, createPayload(0));
+        interruptFenceAfterItsMarker(1);
+        pruneHistory();
+
+        assertAmbiguous(openActiveGateway("a"), 0);
+        assertOrderedOnce(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Committee.EXPIRY_PROTOCOL_VERSION, Committee.TAG_PROTOCOL_VERSION})
+    void startAtTheGapLimitNeedsProtocolVersion3(int protocolVersion) throws Exception {
+        committees.protocolVersion = protocolVersion;
+        cluster.getLedger().isAtGapLimit = true;
+        gapTimeout = Duration.ZERO;
+        DurableGateway gateway = openFencingGateway("a");
+        if (protocolVersion < Committee.TAG_PROTOCOL_VERSION) {
+            FakeCluster.waitUntil(() -> gateway.getStatus().detail().contains("limit of sequence gaps"));
+            committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        }
+
+        waitForPhase(gateway, DurableStatus.Phase.ACTIVE);
+        payKeys(gateway, 0, 1);
     }
 
     @ParameterizedTest
@@ -171,11 +354,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
         assertThat(gateway.waitForTermination()).isNotDone();
         waitForPhase(gateway, DurableStatus.Phase.ACTIVE);
         payKeys(gateway, 0, 1);
-        if (isActive) {
-            payKeys(gateway, 2, 1);
-        } else {
-            assertAmbiguous(gateway, 2);
-        }
+        payKeys(gateway, 2, 1);
         assertThat(listOrderedPayloads()).doesNotHaveDuplicates();
     }
 
@@ -197,5 +376,15 @@ class SqliteGatewayTest extends DurableGatewayContract {
         DurableGateway first = openActiveGateway("a b?c=%20");
         assertThatThrownBy(() -> openActiveGateway("a b?c=%20")).hasMessageContaining("another gateway is using");
         payKeys(first, 0, 1);
+    }
+
+    /** Leaves the new journal "a" without the receipt of lastSequence, which becomes final after the instance has stopped. */
+    private void interruptFenceAfterItsMarker(long lastSequence) throws Exception {
+        cluster.getLedger().delayedSequences = sequence -> sequence == lastSequence;
+        DurableGateway gateway = openFencingGateway("a");
+        waitForEntry(lastSequence + 1);
+        closeConnections(gateway);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        orderCancellation(lastSequence);
     }
 }

@@ -130,13 +130,13 @@ abstract class StaleJournalContract extends GatewayFixture {
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
         DurableGateway gateway = openActiveGateway("a");
         setBehavior(Behavior.WITHHOLD);
-        // The second row is not signed before the first one's receipt.
-        submitKeys(gateway, 0, 2);
-        DurableSubmission cancelled = waitForResult(gateway.cancel("k1"));
+        // The last row is not signed before the first one's receipt.
+        submitKeys(gateway, 0, MIN_RESERVED_COUNT + 1);
+        DurableSubmission cancelled = waitForResult(gateway.cancel("k" + MIN_RESERVED_COUNT));
         Gateway other = cluster.openGateway(0);
         for (long sequence : List.of(cancelled.sequence(), cancelled.sequence() + 1)) {
             other.cancel(sequence);
-            waitUntil(() -> cluster.getLedger().getEntries().stream().anyMatch(entry -> entry.sequence() == sequence));
+            waitForEntry(sequence);
         }
         setBehavior(Behavior.HONEST);
 
@@ -169,6 +169,27 @@ abstract class StaleJournalContract extends GatewayFixture {
         for (int index = 0; index < MAX_PENDING_SPAN; index++) {
             assertRefused(third.find("first" + index), ErrorCode.NOT_FOUND);
         }
+    }
+
+    @Test
+    void failbackNoticesAFenceThatCoversOnlyRequestedCancellations() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        for (int index = 0; index < MAX_KEY_COUNT; index++) {
+            waitForResult(first.submit("first" + index, EQUAL_PAYLOAD));
+            if (index <= MIN_RESERVED_COUNT) {
+                waitForResult(first.cancel("first" + index));
+            }
+        }
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        waitForOutcome(second.submit("first" + (MAX_KEY_COUNT - 1), EQUAL_PAYLOAD));
+        second.close();
+
+        assertRefused(openActiveGateway("a").find("first" + (MIN_RESERVED_COUNT + 1)), ErrorCode.NOT_FOUND);
+        assertThat(listOrderedPayloads()).hasSize(1);
     }
 
     @Test
@@ -659,6 +680,27 @@ abstract class StaleJournalContract extends GatewayFixture {
                 .isEqualTo(Outcome.Status.REVOKED);
     }
 
+    @Test
+    void unsignedRowTakesNoOtherKeysReceiptAfterAPrunedRevocation() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        for (int index = 0; index < MAX_KEY_COUNT; index++) {
+            waitForResult(first.submit("first" + index, EQUAL_PAYLOAD));
+        }
+        endCensorship(first);
+        DurableGateway second = openActiveGateway("replica");
+        waitForOutcome(second.submit("second", EQUAL_PAYLOAD));
+        second.close();
+        revokeKey(cluster.getGatewayCredentials(0));
+        pruneHistory();
+        openActiveGateway("a").close();
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(0));
+
+        assertRefused(openActiveGateway("a").find("first" + (MIN_RESERVED_COUNT + 1)), ErrorCode.NOT_FOUND);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"cancellation", "cancellation of a saved row", "expiry"})
     void lostUntaggedOutcomeRefusesUnknownKeysForTheRetention(String lostOutcome) throws Exception {
@@ -701,9 +743,9 @@ abstract class StaleJournalContract extends GatewayFixture {
     @Test
     void restoreWithoutALostEntryAcceptsNewKeysInProtocolVersion2() throws Exception {
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
-        fencePaddingCount = 3;
+        markerOffsets = List.of(1, 3);
         interruptFence("a");
-        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(1));
+        FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(MIN_RESERVED_COUNT + 1));
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
         setBehavior(Behavior.CENSOR);
@@ -722,26 +764,11 @@ abstract class StaleJournalContract extends GatewayFixture {
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
         setBehavior(Behavior.CENSOR);
         DurableGateway first = openFencingGateway("a");
-        fencePaddingCount = 1;
+        markerOffsets = List.of(0, 1);
         openFencingGateway("b");
         setBehavior(Behavior.HONEST);
 
         waitUntil(() -> first.getStatus().detail().matches(".*(another process has used|cannot attribute).*"));
-    }
-
-    @Test
-    void sessionWithoutATagSignsOneRowUntilItsFirstPayment() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
-        DurableGateway gateway = openActiveGateway("a");
-        setBehavior(Behavior.CENSOR);
-        submitKeys(gateway, 0, MIN_RESERVED_COUNT);
-        assertThat(countSignedKeys(gateway, "k0")).isOne();
-        setBehavior(Behavior.HONEST);
-        payAndCommitKeys(gateway, MIN_RESERVED_COUNT);
-
-        setBehavior(Behavior.CENSOR);
-        submitKeys(gateway, MIN_RESERVED_COUNT, MIN_RESERVED_COUNT);
-        assertThat(countSignedKeys(gateway, "k0")).isEqualTo(MIN_RESERVED_COUNT);
     }
 
     /** Copies a journal that is open and idle. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.nauset.protocol.api.FreshnessProofs;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
@@ -51,6 +52,10 @@ public final class FakeLedger {
 
     private long blockTimestampMillis;
     public volatile boolean certifiesEmptyBlocks;
+    /** If true, only a gateway's lowest open number can become final. */
+    public volatile boolean isAtGapLimit;
+    /** An envelope whose first sequence number matches stays queued. */
+    public volatile LongPredicate delayedSequences = sequence -> false;
 
     private final SigningContext context;
     private final SigningKey checkpointKey;
@@ -67,6 +72,11 @@ public final class FakeLedger {
 
     public synchronized List<Entry> getEntries() {
         return List.copyOf(entries);
+    }
+
+    /** Queues envelope for the next block, without checking its signature. */
+    public synchronized void queueEnvelope(Envelope envelope) {
+        addEnvelope(envelope, 0, code -> {});
     }
 
     synchronized List<CertifiedBlock> getBlocks() {
@@ -89,6 +99,7 @@ public final class FakeLedger {
         blockTimestampMillis = Instant.now().toEpochMilli();
         List<Queued> due = queue.stream()
                 .filter(queued -> queued.dueNanos() - nowNanos <= 0)
+                .filter(queued -> !delayedSequences.test(queued.envelope().getFirstSequence()))
                 .limit(maxCount)
                 .toList();
         queue.removeAll(new HashSet<>(due));
@@ -151,6 +162,9 @@ public final class FakeLedger {
             long sequence = envelope.getFirstSequence() + index;
             if (envelope.isOrdered() && sequence > client.lowestOpenSequence) {
                 return ErrorCode.OUT_OF_ORDER;
+            }
+            if (isAtGapLimit && sequence > client.lowestOpenSequence) {
+                return ErrorCode.BEYOND_WINDOW;
             }
             if (client.finalSequences.add(sequence)) {
                 addEntry(client, envelope, index);

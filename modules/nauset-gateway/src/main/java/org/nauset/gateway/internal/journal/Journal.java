@@ -100,6 +100,11 @@ public final class Journal {
         return hasOrphans;
     }
 
+    /** Makes the next commit save the counters. */
+    public void markChanged() {
+        hasChanges = true;
+    }
+
     public void extendFence(long endSequence) {
         counters.fenceEndSequence = Math.max(counters.fenceEndSequence, endSequence);
         counters.nextSequence = Math.max(counters.nextSequence, endSequence);
@@ -287,7 +292,9 @@ public final class Journal {
                                 + " reserved_end_sequence = ?, displaced_end_sequence = ?, pending_count = ?, outcome_count = ?,"
                                 + " signable_end_sequence = ?, own_fence_end_sequence = ?, unattributed_millis = ?,"
                                 + " unattributed_ordinal = ?, first_tag_sequence = ?, first_session_tag_sequence = ?,"
-                                + " has_untagged_session = ?, displaced_unsigned_sequence = ?, generation = ?"
+                                + " has_untagged_session = ?, displaced_unsigned_sequence = ?, deferred_start_sequence = ?,"
+                                + " deferred_end_sequence = ?, foreign_end_sequence = ?, sealed_end_sequence = ?,"
+                                + " missing_fence_count = ?, fence_tag_subjects = ?, generation = ?"
                                 + condition
                                 + " AND "
                                 + database.getDurabilityCondition()
@@ -309,6 +316,12 @@ public final class Journal {
                         counters.firstSessionTagSequence,
                         counters.hasUntaggedSession,
                         counters.displacedUnsignedSequence,
+                        counters.deferredStartSequence,
+                        counters.deferredEndSequence,
+                        counters.foreignEndSequence,
+                        counters.sealedEndSequence,
+                        counters.missingFenceCount,
+                        counters.fenceTagSubjects,
                         random.nextLong(),
                         generation,
                         rowVersion)
@@ -380,6 +393,12 @@ public final class Journal {
         counters.hasUntaggedSession = row.getBoolean("has_untagged_session");
         counters.firstSessionTagSequence = row.getLong("first_session_tag_sequence");
         counters.displacedUnsignedSequence = row.getLong("displaced_unsigned_sequence");
+        counters.deferredStartSequence = row.getLong("deferred_start_sequence");
+        counters.deferredEndSequence = row.getLong("deferred_end_sequence");
+        counters.foreignEndSequence = row.getLong("foreign_end_sequence");
+        counters.sealedEndSequence = row.getLong("sealed_end_sequence");
+        counters.missingFenceCount = row.getLong("missing_fence_count");
+        counters.fenceTagSubjects = row.getString("fence_tag_subjects");
         counters.revocation = decodeOptionalReceipt(row.getBytes("revocation"));
         return counters;
     }

@@ -23,11 +23,29 @@ public final class JournalCounters {
     /** The displaced rows from this number on were never signed, so each entry under their numbers is the other journal's. */
     public long displacedUnsignedSequence;
 
+    /** That holds only once this many more of their numbers are cancelled. Before, the lost successor may have signed them. */
+    public long missingFenceCount;
+
+    /** The space-separated subjects of the newest fence tags since the journal was last active. */
+    public String fenceTagSubjects = "";
+
     /** No row has been signed from this number on. The fence of any other copy of the journal ends above it. */
     public long signableEndSequence;
 
     /** The fence's end when the journal last accounted for every number that was final at its session's start. */
     public long ownFenceEndSequence;
+
+    /** The first number of the fence whose cancellation waits for a marker. */
+    public long deferredStartSequence;
+
+    /** The end of those numbers, which no session has signed; 0 without any. */
+    public long deferredEndSequence;
+
+    /** The number after the highest foreign entry since the journal was last active, fence tags apart; 0 without one. */
+    public long foreignEndSequence;
+
+    /** While foreignEndSequence is 0, no entry that the journal lacks below this number ends a key that it lacks. */
+    public long sealedEndSequence;
 
     /** By when the newest entry that may be any lost key's outcome was final; 0 without one. */
     public long unattributedMillis;

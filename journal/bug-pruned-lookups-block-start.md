@@ -1,0 +1,13 @@
+# A start after pruning took time in proportion to the keys in flight
+
+**Found by** an independent tester (a model) that reviewed [the fix that caused it](bug-retained-receipts-reported-pruned.md), on real processes. It was never released.
+
+**Symptom.** With 279 decided keys, the instance stayed `recovering` for 70 s, and with a frozen validator for over 150 s.
+
+**Cause.** Each key's lookup needed PRUNED from a quorum, one validator and 16 keys at a time.
+
+**Fix.** Receipt streams bisect the ordinals, from the last one, and deliver the retained receipts. The lookups still run, in case a validator withholds a stream.
+
+**Test.** `SqliteGatewayTest.bisectionFindsEveryRetainedReceipt`.
+
+**Cost.** One more connection during such a start.

@@ -37,3 +37,6 @@ median finality rose from about 0.3 s to 1.8 s, and its p99 was 5.0 s, at a load
 with a delay of 2.7 s, before the last change, had up to 8.9 s. Two clusters and their proxies then shared four cores of a busy machine, so the slow validator's real delay
 may have exceeded 3 s. That was not measured. Three later runs on twelve cores of their own passed, with worst lags of 708, 945 and 927 ms.
 A [freeze of the slow validator](bug-stopped-validator-block-time.md) gives that symptom.
+
+**During an upgrade** a validator of 0.2.0 still misdates the envelopes that it includes. A tester (a model) once saw 1,345 ms in a mixed cluster. With one clock behind and four freezes of 1.8 s of another validator,
+the worst lags were 1,841 to 1,892 ms beside two validators of 0.2.0, and 912 to 947 ms once all four were upgraded, still in protocol version 2.

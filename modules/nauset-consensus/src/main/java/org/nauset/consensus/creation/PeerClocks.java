@@ -61,11 +61,9 @@ final class PeerClocks {
                 context.cluster().getCommittee().getFaultBound() + 1);
     }
 
-    /** Returns the latest time that a majority of the clocks has confirmed, and at least the epoch's start. */
+    /** Returns the latest time that a majority of the clocks has confirmed. */
     long estimateConfirmedMillis() {
-        return Math.max(
-                context.cluster().getEpoch().startTimestampMillis(),
-                selectClockMillis(listOffsets(Sample::getAgreedOffsetMillis, Long.MIN_VALUE), getMajority()));
+        return selectClockMillis(listOffsets(Sample::getAgreedOffsetMillis, Long.MIN_VALUE), getMajority());
     }
 
     /**

@@ -57,7 +57,7 @@ public final class BlockTimeChecker {
         this.context = context;
         this.genesis = genesis;
         committee = epoch.committee();
-        hasLostCorrectMajority = epoch.startTimestampMillis() > getTrueMillis();
+        hasLostCorrectMajority = epoch.startTimestampMillis() > getTrueMillis() + TOLERANCE_MILLIS;
         int validatorCount = committee.getValidatorCount();
         majority = validatorCount / 2 + 1;
         datingCount = committee.protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION

@@ -3,6 +3,7 @@ package org.nauset.lab.simulation.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -459,6 +461,12 @@ class BlockTimeTest {
     void epochChangesBesideAMinorityOfWrongClocksLeaveBlockTimeCorrect(long wallOffsetMillis) {
         startNewestVersion(7);
         List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(wallOffsetMillis));
+        List<Long> leadsMillis = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message) {
+                leadsMillis.add(message.unit().getHeader().timestampMillis() - getTrueMillis());
+            }
+        });
         ScriptedChanges changes = new ScriptedChanges(cluster);
         for (int changeIndex = 0; changeIndex < 4; changeIndex++) {
             changes.changeCommittee(proposal -> proposal);
@@ -469,6 +477,7 @@ class BlockTimeTest {
         cluster.runFor(3000);
 
         assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+        assertThat(Collections.max(leadsMillis)).isLessThanOrEqualTo(1000);
     }
 
     /** In the last two cases a lag lasts, and so would a wait for it. */

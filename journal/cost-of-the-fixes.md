@@ -25,9 +25,9 @@ first `submit(payload)`.
 
 So the 3 s promise no longer holds for one service at 10,000/s. The load generator now repeats a request after 202, 429 and 503, but not after a
 lost connection. Tags and instructions alternate, so each is an envelope with a signature of its own; the bottleneck was not profiled. Runs of
-tags followed by runs of instructions would restore the batching, and were not tried.
+tags followed by runs of instructions [restore the batching](bug-gap-limit-serializes-keys.md).
 
-By reading, each key between its tag and its instruction is a gap, of which a gateway has 4,096 among 64 validators and 1,747 among 150. Further
+By reading, each run of keys between its tags and its instructions is a gap, of which a gateway has 4,096 among 64 validators and 1,747 among 150. Further
 tags are skipped and resent. A gateway that is revoked under load leaves its gaps for ever.
 
 All benchmark runs ended, also two whose vCPUs waited over 750 s for their host. So the [run that did not end](durable-gateway.md#the-connection-limit) was not reproduced.

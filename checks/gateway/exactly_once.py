@@ -15,7 +15,6 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Callable
 
 from deployment import (
     Deployment,
@@ -198,9 +197,9 @@ class FaultInjector:
             time.sleep(OUTAGE_SECONDS)
 
 
-def lose_withheld_keys(injector: FaultInjector, callers: Callers, lose_rows: Callable[[], None]) -> list[str]:
+def lose_withheld_keys(injector: FaultInjector, callers: Callers, streamed_count: int) -> list[str]:
     """The journal loses keys whose tags or instructions only a frozen validator has. They are repeated before it resumes."""
-    keys = [create_key() for _ in range(STREAMED_KEY_COUNT + WITHHELD_KEY_COUNT)]
+    keys = [create_key() for _ in range(streamed_count + WITHHELD_KEY_COUNT)]
     active = injector.find_active()
     metrics = send_request(active, "GET", "/metrics")[1].splitlines()
     primary_indexes = [int(float(line.split()[1])) for line in metrics if line.startswith("nauset_gateway_primary_validator")]
@@ -208,20 +207,20 @@ def lose_withheld_keys(injector: FaultInjector, callers: Callers, lose_rows: Cal
     def send_key(key: str) -> None:
         send_request(active, "PUT", f"/v1/instructions/{key}?wait_seconds=0", create_payload(key), callers.headers)
 
-    for key in keys[:STREAMED_KEY_COUNT]:
+    for key in keys[:streamed_count]:
         send_key(key)
         time.sleep(STREAM_INTERVAL_SECONDS)
     with injector.deployment.freeze_validators([index for index in primary_indexes if index >= 0]):
-        for key in keys[STREAMED_KEY_COUNT:]:
+        for key in keys[streamed_count:]:
             send_key(key)
         # The instance would otherwise resend them to another validator.
         time.sleep(0.05)
         for gateway in sorted(injector.gateways, key=lambda gateway: gateway is not active):
             gateway.kill_process()
-        lose_rows()
+        injector.roll_back_in_place()
         for gateway in injector.gateways:
             gateway.start_process()
-        callers.queue_keys(keys[:STREAMED_KEY_COUNT] + keys[-1:])
+        callers.queue_keys(keys[:streamed_count] + keys[-1:])
         callers.wait_for_replies()
     wait_until("the validators are ready", injector.deployment.are_validators_ready)
     callers.queue_keys(keys)
@@ -275,9 +274,12 @@ def main() -> None:
             fault_counts[inject_fault.__name__] += 1
             injector.wait_for_instances()
             callers.wait_for_replies()
-        injector.take_snapshot()
-        keys += lose_withheld_keys(injector, callers, injector.roll_back_in_place)
-        fault_counts[injector.roll_back_in_place.__name__] += 1
+        # Without streamed keys, no entry in the order reveals the rollback, so the short fence must suffice.
+        for streamed_count in (0, STREAMED_KEY_COUNT):
+            injector.take_snapshot()
+            keys += lose_withheld_keys(injector, callers, streamed_count)
+            fault_counts[injector.roll_back_in_place.__name__] += 1
+            injector.wait_for_instances()
         violations = find_violations(deployment, keys, callers.replies)
         summary = {"payment_count": len(keys), "reply_count": callers.request_count, "fault_counts": fault_counts}
         summary |= {"retry_counts": collections.Counter(callers.retry_causes), "violation_count": len(violations)}

@@ -127,7 +127,7 @@ final class ClusterLink implements AutoCloseable {
     void removeKey(PendingKey pending) {
         unsentInstructions.remove(pending.binding.sequence());
         unsentCancellations.remove(pending.binding.sequence());
-        unsentCancellations.remove(pending.binding.sequence() - 1, pending);
+        unsentCancellations.remove(pending.getLowestOpenSequence());
     }
 
     void addAbandonedSequence(long sequence) {
@@ -208,7 +208,7 @@ final class ClusterLink implements AutoCloseable {
         return opened;
     }
 
-    /** In sequence order, because a number below an earlier one costs a lookup. */
+    /** In sequence order, which leaves the fewest gaps. */
     private void sendRows(Gateway opened, long signableEndSequence) {
         boolean isFull = false;
         while (true) {

@@ -72,7 +72,8 @@ final class Fence {
         List<Integer> offsets = tag.isEmpty() ? context.limits().markerOffsets().get() : List.of(0);
         journal.extendFence(counters.fenceEndSequence + offsets.get(offsets.size() - 1));
         marker.startMarker(firstSequence, offsets, history, context.getSequenceWindow());
-        markerDeadlineNanos = System.nanoTime() + context.limits().gapTimeout().toNanos();
+        markerDeadlineNanos =
+                System.nanoTime() + context.limits().markerTimeout().toNanos();
         if (!tag.isEmpty() && !marker.isExclusive()) {
             marker.abandonMarker();
         }

@@ -176,9 +176,8 @@ final class JournalWorker {
             hasSeenTables = true;
             while (closeSignal.getCount() > 0 && !(isDraining && requests.isEmpty() && !session.hasOpenSequences())) {
                 wakeUpSignal.drainPermits();
-                requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
+                requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT - stepRequests.size());
                 session.runStep(stepRequests);
-                stepRequests.clear();
                 watchdog.recordProgress();
                 updateStatus(session.createStatus());
                 if (requests.isEmpty() && !session.hasQueuedReceipts()) {

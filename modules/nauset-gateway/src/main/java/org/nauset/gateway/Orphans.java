@@ -32,7 +32,7 @@ final class Orphans {
         if (journal.hasOrphans()) {
             for (Request request : submissions) {
                 digests.add(request.payloadDigest());
-                digests.add(computeTagDigest(Tags.Kind.KEY, request));
+                Tags.KEY_KINDS.forEach(kind -> digests.add(computeTagDigest(kind, request)));
                 digests.add(computeTagDigest(Tags.Kind.CANCELLATION, request));
             }
         }
@@ -46,8 +46,8 @@ final class Orphans {
         List<KeyBinding> prunedBindings = journal.findPrunedBindings(List.copyOf(orphansBySequence.keySet()));
         List<OutcomeRow> outcomes = new ArrayList<>();
         for (KeyBinding binding : prunedBindings) {
-            PendingKey key = new PendingKey(
-                    new PendingRow(binding, Bytes.EMPTY, false, PendingRow.CancelRequest.NONE), gatewayId);
+            PendingKey key =
+                    new PendingKey(new PendingRow(binding, Bytes.EMPTY, 0, PendingRow.CancelRequest.NONE), gatewayId);
             key.applyDisplacement(journal.getCounters());
             if (key.matchesReceipt(Objects.requireNonNull(orphansBySequence.get(binding.sequence())))) {
                 outcomes.add(new OutcomeRow(binding, orphansBySequence.remove(binding.sequence()), false));
@@ -89,11 +89,13 @@ final class Orphans {
 
     private @Nullable Receipt findByTag(Request request) throws SQLException {
         Receipt newest = null;
-        for (long sequence : listSequences(computeTagDigest(Tags.Kind.KEY, request))) {
-            // A key's tag has no orphan after it if a fence has cancelled the instruction, which nobody was told.
-            Receipt receipt = journal.findOrphan(sequence + 1);
-            if (receipt != null && hasKeyTag(journal, receipt)) {
-                newest = selectLater(newest, receipt);
+        for (Tags.Kind kind : Tags.KEY_KINDS) {
+            for (long sequence : listSequences(computeTagDigest(kind, request))) {
+                // A key's tag names no orphan if a fence has cancelled the instruction, which nobody was told.
+                Receipt receipt = journal.findOrphan(sequence + kind.keyOffset);
+                if (receipt != null && hasKeyTag(journal, receipt, kind)) {
+                    newest = selectLater(newest, receipt);
+                }
             }
         }
         for (long sequence : listSequences(computeTagDigest(Tags.Kind.CANCELLATION, request))) {
@@ -124,11 +126,20 @@ final class Orphans {
         return presentDigests.contains(digest) ? journal.listOrphanSequences(digest) : List.of();
     }
 
-    /** No instance signs a key's entry before its tag is final. */
     static boolean hasKeyTag(Journal journal, Receipt receipt) throws SQLException {
-        Receipt previous = journal.findOrphan(receipt.leaf().sequence() - 1);
+        for (Tags.Kind kind : Tags.KEY_KINDS) {
+            if (hasKeyTag(journal, receipt, kind)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** No instance signs a key's entry before its tag is final. */
+    private static boolean hasKeyTag(Journal journal, Receipt receipt, Tags.Kind kind) throws SQLException {
+        Receipt previous = journal.findOrphan(receipt.leaf().sequence() - kind.keyOffset);
         return previous != null
-                && Tags.findKind(previous.leaf()) == Tags.Kind.KEY
+                && Tags.findKind(previous.leaf()) == kind
                 && previous.leaf().ordinal() < receipt.leaf().ordinal();
     }
 

@@ -21,7 +21,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 final class PendingKey {
     final KeyBinding binding;
     final Bytes payload;
+    /** Only {@link PendingTable#closeKeyTag} changes it. */
     volatile boolean hasOpenKeyTag;
+
     volatile CancelRequest cancelRequest;
     /** If true, it signs only untagged cancellations, and forgets its key if one of them wins. */
     volatile boolean isDisplaced;
@@ -29,8 +31,12 @@ final class PendingKey {
     volatile boolean isUnsigned;
     /** The reservation that was committed with the row; 0 if an earlier session did that. */
     long reservedEndSequence;
+    /** The tags below this number were sent before the row's instruction. */
+    long earlierTagEndSequence;
 
     private final Digest gatewayId;
+    private final int tagOffset;
+    private final Bytes keyTag;
     private final List<CompletableFuture<Outcome>> waiters = new ArrayList<>(1);
     private final CompletableFuture<Outcome> result = new CompletableFuture<>();
     /** At the last removal of the completed waiters. */
@@ -39,17 +45,19 @@ final class PendingKey {
     PendingKey(PendingRow row, Digest gatewayId) {
         binding = row.binding();
         payload = row.payload();
-        hasOpenKeyTag = row.hasOpenKeyTag();
+        tagOffset = row.openTagOffset();
+        hasOpenKeyTag = tagOffset > 0;
+        keyTag = hasOpenKeyTag ? Tags.createTag(Tags.selectKeyKind(tagOffset), gatewayId, binding.key()) : Bytes.EMPTY;
         cancelRequest = row.cancelRequest();
         this.gatewayId = gatewayId;
     }
 
     PendingRow toRow() {
-        return new PendingRow(binding, payload, hasOpenKeyTag, cancelRequest);
+        return new PendingRow(binding, payload, hasOpenKeyTag ? tagOffset : 0, cancelRequest);
     }
 
     long getLowestOpenSequence() {
-        return binding.sequence() - (hasOpenKeyTag ? 1 : 0);
+        return binding.sequence() - (hasOpenKeyTag ? tagOffset : 0);
     }
 
     /** Returns whether another journal has displaced the row. */
@@ -77,7 +85,7 @@ final class PendingKey {
             return Bytes.EMPTY;
         }
         if (hasOpenKeyTag) {
-            return createTag(Tags.Kind.KEY);
+            return keyTag;
         }
         return cancelRequest == CancelRequest.TAGGED ? createTag(Tags.Kind.CANCELLATION) : Bytes.EMPTY;
     }
@@ -98,7 +106,11 @@ final class PendingKey {
         }
         EntryLeaf leaf = receipt.leaf();
         if (leaf.sequence() != binding.sequence()) {
-            return Tags.isCancellationWith(leaf, createTag(Tags.Kind.KEY));
+            return Tags.isCancellationWith(leaf, keyTag);
+        }
+        if (hasOpenKeyTag) {
+            // No instance signs a key's entry before its tag is final.
+            return false;
         }
         if (leaf.isExpiry()) {
             return binding.deadline() != null

@@ -1,6 +1,6 @@
 package org.nauset.gateway;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,20 +9,34 @@ import org.jspecify.annotations.Nullable;
 
 /** The journal's pending rows in memory. Only the journal's thread uses it. */
 final class PendingTable {
-    private final Map<String, PendingKey> byKey = new HashMap<>();
+    private final Map<String, PendingKey> byKey = new LinkedHashMap<>();
+    /** Has each row under its own number, and under that of its open tag. */
     private final NavigableMap<Long, PendingKey> bySequence = new TreeMap<>();
+
     private long payloadBytes;
 
+    /** Rows must be added in sequence order. */
     void addKey(PendingKey pending) {
         byKey.put(pending.binding.key(), pending);
         bySequence.put(pending.binding.sequence(), pending);
+        bySequence.put(pending.getLowestOpenSequence(), pending);
         payloadBytes += pending.payload.getLength();
     }
 
     void removeKey(PendingKey pending) {
         byKey.remove(pending.binding.key());
         bySequence.remove(pending.binding.sequence());
+        bySequence.remove(pending.getLowestOpenSequence());
         payloadBytes -= pending.payload.getLength();
+    }
+
+    void closeKeyTag(PendingKey pending) {
+        bySequence.remove(pending.getLowestOpenSequence());
+        pending.hasOpenKeyTag = false;
+    }
+
+    boolean hasOpenKeyTags() {
+        return bySequence.size() > byKey.size();
     }
 
     @Nullable
@@ -33,24 +47,21 @@ final class PendingTable {
     /** The row whose instruction or open key tag has this number. */
     @Nullable
     PendingKey findBySequence(long sequence) {
-        Map.Entry<Long, PendingKey> next = bySequence.ceilingEntry(sequence);
-        return next != null && next.getValue().getLowestOpenSequence() <= sequence ? next.getValue() : null;
+        return bySequence.get(sequence);
     }
 
     /** A copy, in sequence order. */
     List<PendingKey> listKeys() {
-        return List.copyOf(bySequence.values());
+        return List.copyOf(byKey.values());
     }
 
     /** Long.MAX_VALUE if the table is empty. */
     long getLowestSequence() {
-        return bySequence.isEmpty()
-                ? Long.MAX_VALUE
-                : bySequence.firstEntry().getValue().getLowestOpenSequence();
+        return bySequence.isEmpty() ? Long.MAX_VALUE : bySequence.firstKey();
     }
 
     int getCount() {
-        return bySequence.size();
+        return byKey.size();
     }
 
     long getPayloadBytes() {

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,10 +32,17 @@ final class RequestBatch {
     private final DurableStatus status;
     private final Consumer<String> unknownKeyCheck;
     private final Map<String, OutcomeRow> outcomesByKey = new HashMap<>();
+    /** The first submission of each new key. They get their numbers together. */
+    private final Map<String, Request> admittedRequests = new LinkedHashMap<>();
+
     private final List<PendingKey> addedKeys = new ArrayList<>();
     private final List<OutcomeRow> revokedRows = new ArrayList<>();
     private final List<PendingKey> cancelledKeys = new ArrayList<>();
     private final List<Runnable> replies = new ArrayList<>();
+    /** A receipt has only its payload's digest, which identifies no key that is repeated with other bytes. */
+    private final boolean needsTags;
+
+    private long admittedPayloadBytes;
 
     /** @param unknownKeyCheck throws if a key that has no row and no orphan may have an outcome */
     RequestBatch(
@@ -49,6 +57,7 @@ final class RequestBatch {
         this.context = context;
         this.status = status;
         this.unknownKeyCheck = unknownKeyCheck;
+        needsTags = context.supportsTags();
     }
 
     void writeRequests(List<Request> requests) throws SQLException {
@@ -61,18 +70,24 @@ final class RequestBatch {
                 journal,
                 context.credentials().getClientId(),
                 requests.stream().filter(this::isUnknown).toList());
+        List<Request> knownRequests = new ArrayList<>();
         for (Request request : requests) {
             try {
                 if (isUnknown(request)) {
                     addKey(request, orphans);
                 }
+                knownRequests.add(request);
+            } catch (ClientException | AmbiguousKeyException refusal) {
+                addRefusal(request, refusal);
+            }
+        }
+        addPendingKeys();
+        for (Request request : knownRequests) {
+            try {
                 DurableSubmission submission = applyToKnownKey(request);
                 replies.add(() -> request.reply().complete(submission));
-            } catch (ClientException | KeyConflictException | AmbiguousKeyException refusal) {
-                replies.add(
-                        refusal instanceof ClientException error && error.getCode() == ErrorCode.MALFORMED
-                                ? () -> refuseAfterConfirmation(context, request)
-                                : () -> request.reply().completeExceptionally(refusal));
+            } catch (ClientException | KeyConflictException refusal) {
+                addRefusal(request, refusal);
             }
         }
         reserveSequences();
@@ -91,8 +106,17 @@ final class RequestBatch {
         replies.forEach(Runnable::run);
     }
 
+    private void addRefusal(Request request, RuntimeException refusal) {
+        replies.add(
+                refusal instanceof ClientException error && error.getCode() == ErrorCode.MALFORMED
+                        ? () -> refuseAfterConfirmation(context, request)
+                        : () -> request.reply().completeExceptionally(refusal));
+    }
+
     private boolean isUnknown(Request request) {
-        return table.findByKey(request.key()) == null && !outcomesByKey.containsKey(request.key());
+        return table.findByKey(request.key()) == null
+                && !outcomesByKey.containsKey(request.key())
+                && !admittedRequests.containsKey(request.key());
     }
 
     private void addKey(Request request, Orphans orphans) throws SQLException {
@@ -110,27 +134,41 @@ final class RequestBatch {
         }
         unknownKeyCheck.accept(request.key());
         if (counters.revocation != null) {
-            OutcomeRow row = new OutcomeRow(bindKey(request, 1), counters.revocation, false);
+            OutcomeRow row = new OutcomeRow(bindKey(request, counters.nextSequence++), counters.revocation, false);
             revokedRows.add(row);
             outcomesByKey.put(request.key(), row);
         } else {
             checkClusterLimits(request);
-            // A receipt has only its payload's digest, which identifies no key that is repeated with other bytes.
-            boolean needsTag = context.supportsTags();
-            int sequenceCount = needsTag ? 2 : 1;
-            checkCapacity(sequenceCount);
+            checkCapacity();
+            admittedRequests.put(request.key(), request);
+            admittedPayloadBytes += request.payload().getLength();
+        }
+    }
+
+    private void addPendingKeys() {
+        int tagOffset = 0;
+        int runRemainingCount = 0;
+        for (Request request : admittedRequests.values()) {
+            if (needsTags && runRemainingCount == 0) {
+                tagOffset = Tags.selectKeyKind(admittedRequests.size() - addedKeys.size()).keyOffset;
+                runRemainingCount = tagOffset;
+                counters.nextSequence += tagOffset;
+            }
+            runRemainingCount--;
             PendingKey pending = new PendingKey(
-                    new PendingRow(bindKey(request, sequenceCount), request.payload(), needsTag, CancelRequest.NONE),
+                    new PendingRow(
+                            bindKey(request, counters.nextSequence++),
+                            request.payload(),
+                            tagOffset,
+                            CancelRequest.NONE),
                     context.credentials().getClientId());
             table.addKey(pending);
             addedKeys.add(pending);
         }
     }
 
-    /** The instruction gets the last of sequenceCount numbers. */
-    private KeyBinding bindKey(Request request, int sequenceCount) {
-        counters.nextSequence += sequenceCount;
-        return new KeyBinding(request.key(), counters.nextSequence - 1, request.payloadDigest(), request.deadline());
+    private static KeyBinding bindKey(Request request, long sequence) {
+        return new KeyBinding(request.key(), sequence, request.payloadDigest(), request.deadline());
     }
 
     /** The reservation takes effect when an added row is final. Twice the backlog, at two numbers per key, covers the rows that arrive until then. */
@@ -171,16 +209,19 @@ final class RequestBatch {
         });
     }
 
-    private void checkCapacity(int sequenceCount) {
+    private void checkCapacity() {
         int inFlightLimit = Objects.requireNonNull(status.gateway()).inFlightLimit();
-        if (table.getCount() >= inFlightLimit
-                || counters.nextSequence + sequenceCount - table.getLowestSequence()
+        int pendingCount = table.getCount() + admittedRequests.size();
+        long pendingBytes = table.getPayloadBytes() + admittedPayloadBytes;
+        long endSequence = counters.nextSequence + (admittedRequests.size() + 1L) * (needsTags ? 2 : 1);
+        if (pendingCount >= inFlightLimit
+                || endSequence - Math.min(table.getLowestSequence(), counters.nextSequence)
                         > context.limits().maxPendingSpan()
-                || table.getPayloadBytes() >= MAX_PENDING_PAYLOAD_BYTES) {
+                || pendingBytes >= MAX_PENDING_PAYLOAD_BYTES) {
             PendingKey oldest = table.findBySequence(table.getLowestSequence());
             throw new ClientException(
                     ErrorCode.OVERLOADED,
-                    "pending_count=" + table.getCount() + " with pending_bytes=" + table.getPayloadBytes()
+                    "pending_count=" + pendingCount + " with pending_bytes=" + pendingBytes
                             + (oldest == null ? "" : " and oldest_pending_key=" + oldest.binding.key())
                             + " is at the gateway's limit; the instruction was not accepted");
         }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
@@ -51,6 +52,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     private final HistoryDiscovery discovery;
     private final CancellationCheck cancellationCheck;
     private final Fence fence;
+    private final RunPacer pacer;
     private final UnattributedEntries unattributedEntries;
     /** The rows that the link has not been told about. */
     private final List<PendingKey> changedKeys = new ArrayList<>();
@@ -79,6 +81,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 .forEach(row ->
                         table.addKey(new PendingKey(row, context.credentials().getClientId())));
         fence = new Fence(context, journal);
+        pacer = new RunPacer(table, context.limits().runTimeout());
         unattributedEntries = new UnattributedEntries(context, journal);
         link = new ClusterLink(context, counters, table, wakeUpHandler);
         // Pruned receipts can be skipped only if the pending rows account for each of them.
@@ -92,6 +95,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         }
     }
 
+    /** Leaves in requests those that wait for a later step. */
     void runStep(List<Request> requests) throws SQLException {
         GatewayStart history = isRevoked() ? null : discovery.getHistory();
         if (history != null && link.getGateway() == null && isWaitingForActivation()) {
@@ -102,7 +106,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
             recordReceipts(takeReceipts(maxCount, history), history);
             cancelUnorderableKeys();
-            fence.abandonLateMarker();
+            if (fence.abandonLateMarker()) {
+                pacer.assumeGapLimit();
+            }
             // An instruction is signed only after its tag's receipt, on which no other instance acts after the
             // session's tag.
             if (phase != Phase.ACTIVE && fence.isTagFinal() && !unattributedEntries.mayHaveUntaggedKeys()) {
@@ -124,7 +130,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         }
         requests.removeIf(this::refusePrunedKey);
         RequestBatch batch = new RequestBatch(journal, table, context, createStatus(), this::checkUnknownKey);
-        batch.writeRequests(requests);
+        List<Request> heldRequests = new ArrayList<>();
+        batch.writeRequests(phase == Phase.ACTIVE ? pacer.selectRequests(requests, heldRequests) : requests);
         batch.getChangedKeys().forEach(changedKeys::add);
         long signableEndSequence = computeSignableEndSequence();
         if (history != null && !isRevoked()) {
@@ -136,6 +143,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             link.sendChanges(history, fence, signableEndSequence);
         }
         batch.sendReplies();
+        requests.clear();
+        requests.addAll(heldRequests);
     }
 
     /** Whether the journal lacks the receipt of a row, or of a number of the started fence. */
@@ -399,7 +408,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             markDisplacedKeys();
         }
         List<PendingKey> taggedKeys = listTaggedKeys(history);
-        taggedKeys.forEach(pending -> pending.hasOpenKeyTag = false);
+        taggedKeys.forEach(table::closeKeyTag);
         journal.updatePendingRows(taggedKeys.stream().map(PendingKey::toRow).toList());
         recordPrunedKeys(listDecidedKeys(history));
         counters.nextOrdinal = history.nextOrdinal();
@@ -441,8 +450,10 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 if (!isForeign) {
                     confirmedEndSequence = Math.max(confirmedEndSequence, pending.reservedEndSequence);
                 }
-                if (!isForeign && Tags.findKind(leaf) == Tags.Kind.KEY) {
-                    pending.hasOpenKeyTag = false;
+                if (!isForeign && Tags.getKeyOffset(leaf) > 0) {
+                    pacer.recordTag(pending, Math.min(counters.nextSequence, counters.signableEndSequence));
+                    link.removeKey(pending);
+                    table.closeKeyTag(pending);
                     counters.displacedUnsignedSequence =
                             Math.max(counters.displacedUnsignedSequence, pending.binding.sequence() + 1);
                     taggedRows.add(pending.toRow());
@@ -457,6 +468,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 } else if (pending.isDisplaced && leaf.kind() == EntryKind.REVOCATION) {
                     pending.failWaiters("another instance may have decided the key; submit it again");
                 } else {
+                    pacer.recordOutcome(pending);
                     pending.completeWaiters(receipt);
                     outcomes.add(new OutcomeRow(pending.binding, receipt, false));
                 }
@@ -478,7 +490,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 System.currentTimeMillis(),
                 receipts.get(receipts.size() - 1).checkpoint().header().timestampMillis());
         journal.removeOutcomes(
-                nowMillis - context.journalSettings().keyRetention.toMillis(), 2 * receipts.size());
+                nowMillis - context.journalSettings().keyRetention.toMillis(), 2 * receipts.size(), Tags::getKeyOffset);
     }
 
     /** Returns whether the entry is foreign. An active instance stops at one; its next start finds it again. */
@@ -514,11 +526,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     /** The key's true outcome may be under another number, so only the caller's retry can settle it. */
     private void abandonKey(PendingKey pending, long usedSequence) {
         pending.failWaiters("another instance has used sequence=" + usedSequence + "; submit the key again");
-        for (long sequence = pending.getLowestOpenSequence(); sequence <= pending.binding.sequence(); sequence++) {
-            if (sequence != usedSequence) {
-                link.addAbandonedSequence(sequence);
-            }
-        }
+        LongStream.of(pending.getLowestOpenSequence(), pending.binding.sequence())
+                .filter(sequence -> sequence != usedSequence)
+                .forEach(link::addAbandonedSequence);
         if (!pending.isDisplaced) {
             displaceRows();
         }

@@ -31,7 +31,8 @@ record SessionContext(
      * @param minReservedCount an instance may always sign this many numbers from its lowest open one
      * @param discoveryTimeout bounds one attempt to find the end of the key's history
      * @param journalTimeout an instance whose database has not answered for this long refuses requests
-     * @param gapTimeout bounds each wait for a tag that may be at the limit of gaps
+     * @param markerTimeout after this, a fence with a tag is signed without waiting for its marker
+     * @param runTimeout see {@link RunPacer}
      * @param markerOffsets draws the marker of a fence without a tag
      */
     record Limits(
@@ -39,7 +40,8 @@ record SessionContext(
             int minReservedCount,
             Duration discoveryTimeout,
             Duration journalTimeout,
-            Duration gapTimeout,
+            Duration markerTimeout,
+            Duration runTimeout,
             Supplier<List<Integer>> markerOffsets) {
         /** The span is 3 s at 5,000 keys per second. The journal's timeout is below that of a standby's takeover. */
         static final Limits DEFAULTS = new Limits(
@@ -47,6 +49,7 @@ record SessionContext(
                 64,
                 Duration.ofSeconds(60),
                 Duration.ofSeconds(4),
+                Duration.ofSeconds(2),
                 Duration.ofSeconds(2),
                 FenceMarker::drawOffsets);
     }

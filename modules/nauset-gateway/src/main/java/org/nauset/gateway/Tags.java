@@ -1,5 +1,6 @@
 package org.nauset.gateway;
 
+import com.google.common.collect.ImmutableList;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.EntryLeaf;
@@ -15,21 +16,34 @@ final class Tags {
     /** A receipt shows only the digest of a tag, so each tag is chosen such that its digest gives its kind's code. */
     enum Kind {
         /** Names the key of the next sequence number. */
-        KEY(0),
+        KEY(0, 1),
         /** Names the key that it cancels. */
-        CANCELLATION(1),
+        CANCELLATION(1, 0),
         /** Starts a fence, or is random and ends the fence of one session. */
-        SESSION(2);
+        SESSION(2, 0),
+        /** In a run of keys, all tags precede all instructions, so that it leaves one gap and fills whole envelopes. */
+        KEY_IN_RUN_OF_4(3, 4),
+        KEY_IN_RUN_OF_16(4, 16),
+        KEY_IN_RUN_OF_64(5, 64),
+        KEY_IN_RUN_OF_256(6, 256);
+
+        /** The tag names the key of the sequence number this far above its own; 0 if it names none. */
+        final int keyOffset;
 
         private final int code;
 
-        Kind(int code) {
+        Kind(int code, int keyOffset) {
             this.code = code;
+            this.keyOffset = keyOffset;
         }
     }
 
+    /** By descending offset. */
+    static final ImmutableList<Kind> KEY_KINDS = ImmutableList.of(
+            Kind.KEY_IN_RUN_OF_256, Kind.KEY_IN_RUN_OF_64, Kind.KEY_IN_RUN_OF_16, Kind.KEY_IN_RUN_OF_4, Kind.KEY);
+
     private static final Digest EMPTY_DIGEST = EntryLeaf.computePayloadDigest(Bytes.EMPTY);
-    private static final int KIND_COUNT = 3;
+    private static final int KIND_COUNT = 7;
     private static final int UUID_LENGTH = 36;
 
     private Tags() {}
@@ -55,6 +69,20 @@ final class Tags {
             }
         }
         return null;
+    }
+
+    /** The kind for the longest run of at most keyCount keys. */
+    static Kind selectKeyKind(int keyCount) {
+        return KEY_KINDS.stream()
+                .filter(kind -> kind.keyOffset <= keyCount)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns 0 unless the entry is a key's tag. */
+    static int getKeyOffset(EntryLeaf leaf) {
+        Kind kind = findKind(leaf);
+        return kind == null ? 0 : kind.keyOffset;
     }
 
     static boolean isUntaggedCancellation(EntryLeaf leaf) {

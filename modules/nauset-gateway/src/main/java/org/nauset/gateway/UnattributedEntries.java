@@ -41,8 +41,9 @@ final class UnattributedEntries {
     void recordReceipt(Receipt receipt, boolean isForeign) throws SQLException {
         EntryLeaf leaf = receipt.leaf();
         BlockHeader header = receipt.checkpoint().header();
-        if (isForeign && Tags.findKind(leaf) == Tags.Kind.KEY) {
-            taggedSequences.add(leaf.sequence() + 1);
+        int keyOffset = Tags.getKeyOffset(leaf);
+        if (isForeign && keyOffset > 0) {
+            taggedSequences.add(leaf.sequence() + keyOffset);
         }
         boolean hasTag = taggedSequences.remove(leaf.sequence());
         if (leaf.sequence() >= counters.firstTagSequence) {
@@ -58,7 +59,7 @@ final class UnattributedEntries {
             counters.hasUntaggedSession = true;
         }
         Tags.Kind tagKind = Tags.findKind(leaf);
-        if (tagKind == Tags.Kind.KEY) {
+        if (keyOffset > 0) {
             counters.firstTagSequence = leaf.sequence();
         } else if (tagKind == Tags.Kind.SESSION) {
             counters.firstSessionTagSequence = Math.min(counters.firstSessionTagSequence, leaf.sequence());

@@ -129,10 +129,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
                     createContext(journal, cluster.getGatewayCredentials(0)).openJournal(database, false, () -> {});
             openActiveGateway("a");
             displaced.addPendingRows(List.of(new PendingRow(
-                    new KeyBinding("k", 0, Digest.ZERO, null),
-                    createPayload(0),
-                    false,
-                    PendingRow.CancelRequest.NONE)));
+                    new KeyBinding("k", 0, Digest.ZERO, null), createPayload(0), 0, PendingRow.CancelRequest.NONE)));
             assertThatThrownBy(displaced::commitChanges).hasMessageContaining("another instance has taken the journal");
         }
     }
@@ -483,7 +480,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
                 .mapToObj(index -> new PendingRow(
                         new KeyBinding("k" + index, index, Digest.ZERO, null),
                         Bytes.wrap(new byte[32 << 10]),
-                        false,
+                        0,
                         PendingRow.CancelRequest.NONE))
                 .toList();
         try (Database database = settings.opener.openDatabase(Digest.ZERO)) {

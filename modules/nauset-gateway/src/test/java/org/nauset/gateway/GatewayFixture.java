@@ -50,7 +50,8 @@ abstract class GatewayFixture {
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration discoveryTimeout = FakeCluster.TIMEOUT;
     Duration journalTimeout = FakeCluster.TIMEOUT;
-    Duration gapTimeout = FakeCluster.TIMEOUT;
+    Duration markerTimeout = FakeCluster.TIMEOUT;
+    Duration runTimeout = SessionContext.Limits.DEFAULTS.runTimeout();
     List<Integer> markerOffsets = List.of(0);
     private final List<DurableGateway> gateways = new ArrayList<>();
 
@@ -154,7 +155,8 @@ abstract class GatewayFixture {
                         MIN_RESERVED_COUNT,
                         discoveryTimeout,
                         journalTimeout,
-                        gapTimeout,
+                        markerTimeout,
+                        runTimeout,
                         () -> offsets));
     }
 
@@ -186,8 +188,8 @@ abstract class GatewayFixture {
                         kind, false, cluster.getGatewayCredentials(0).getClientId(), sequence, List.of(payload)));
     }
 
-    Bytes createKeyTag(String key) {
-        return Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), key);
+    Bytes createKeyTag(Tags.Kind kind, String key) {
+        return Tags.createTag(kind, cluster.getGatewayCredentials(0).getClientId(), key);
     }
 
     void waitForEntry(long sequence) {
@@ -226,6 +228,13 @@ abstract class GatewayFixture {
                 .mapToObj(index -> gateway.submit("k" + index, createPayload(index)))
                 .toList();
         return replies.stream().map(GatewayFixture::waitForResult).toList();
+    }
+
+    /** Each key is a run of its own. */
+    static List<DurableSubmission> submitKeysSeparately(DurableGateway gateway, int firstIndex, int count) {
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> submitKeys(gateway, index, 1).get(0))
+                .toList();
     }
 
     static Outcome waitForOutcome(CompletableFuture<DurableSubmission> reply) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -253,6 +254,31 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @Test
+    void keysThatArriveSeparatelyAtTheGapLimitFormOneRun() throws Exception {
+        runTimeout = FakeCluster.TIMEOUT;
+        DurableGateway gateway = openActiveGateway("a");
+        cluster.getLedger().isAtGapLimit = true;
+        // The second tag is sent before the first instruction, and becomes final after it.
+        cluster.getLedger().delayedSequences = sequence -> true;
+        List<DurableSubmission> first = submitKeysSeparately(gateway, 0, 2);
+        cluster.getLedger().delayedSequences =
+                sequence -> sequence > first.get(0).sequence();
+        waitForResult(first.get(0).outcome());
+        waitForResult(gateway.find("k0"));
+
+        List<CompletableFuture<DurableSubmission>> replies = new ArrayList<>();
+        for (int index = 2; index < 6; index++) {
+            replies.add(gateway.submit("k" + index, createPayload(index)));
+            waitForResult(gateway.find("k0"));
+        }
+        cluster.getLedger().delayedSequences = sequence -> false;
+        replies.forEach(GatewayFixture::waitForOutcome);
+        assertThat(waitForResult(replies.get(3)).sequence())
+                .isEqualTo(waitForResult(replies.get(0)).sequence() + 3);
+        assertOrderedOnce(6);
+    }
+
+    @Test
     void markerOfALongFenceIsWithinTheSequenceWindow() throws Exception {
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
         committees.sequenceWindow = 256;
@@ -301,7 +327,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @ValueSource(booleans = {false, true})
     void prunedPaymentThatFollowedTheMarkerRefusesUnknownKeys(boolean hasTag) throws Exception {
         if (hasTag) {
-            orderEntry(EntryKind.CANCELLATION, 0, createKeyTag("k0"));
+            orderEntry(EntryKind.CANCELLATION, 0, createKeyTag(Tags.Kind.KEY, "k0"));
         } else {
             committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
         }
@@ -319,7 +345,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     void startAtTheGapLimitNeedsProtocolVersion3(int protocolVersion) throws Exception {
         committees.protocolVersion = protocolVersion;
         cluster.getLedger().isAtGapLimit = true;
-        gapTimeout = Duration.ZERO;
+        markerTimeout = Duration.ZERO;
         DurableGateway gateway = openFencingGateway("a");
         if (protocolVersion < Committee.TAG_PROTOCOL_VERSION) {
             FakeCluster.waitUntil(() -> gateway.getStatus().detail().contains("limit of sequence gaps"));

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,7 @@ import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -50,7 +54,7 @@ abstract class StaleJournalContract extends GatewayFixture {
         payAndCommitKeys(first, earlierKeyCount);
         setBehavior(Behavior.CENSOR);
         executeBackup("a", "snapshot");
-        List<DurableSubmission> lost = submitKeys(first, earlierKeyCount, MAX_KEY_COUNT);
+        List<DurableSubmission> lost = submitKeysSeparately(first, earlierKeyCount, MAX_KEY_COUNT);
         List<DurableSubmission> signed = lost.subList(0, countSignedKeys(first, "k" + earlierKeyCount));
         first.close();
         copyJournal("snapshot", "a");
@@ -62,6 +66,56 @@ abstract class StaleJournalContract extends GatewayFixture {
         releaseInstructions(signed, earlierKeyCount);
         payKeys(second, earlierKeyCount, MAX_KEY_COUNT);
         assertOrderedOnce(earlierKeyCount + MAX_KEY_COUNT);
+    }
+
+    /** The first tags are final, and a validator holds their instructions and the other tags. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, MAX_KEY_COUNT})
+    void rollbackFencesTheWithheldInstructionsOfARun(int finalTagCount) throws Exception {
+        openActiveGateway("a").close();
+        long firstSequence = cluster.getLedger().getEntries().size();
+        for (int index = 0; index < finalTagCount; index++) {
+            orderEntry(
+                    EntryKind.CANCELLATION,
+                    firstSequence + index,
+                    createKeyTag(Tags.Kind.KEY_IN_RUN_OF_16, "k" + index));
+        }
+
+        DurableGateway second = openActiveGateway("a");
+        payKeys(second, finalTagCount - 1, 1);
+        for (int index = 0; index < finalTagCount; index++) {
+            queueEntry(EntryKind.INSTRUCTION, firstSequence + MAX_KEY_COUNT + index, createPayload(index));
+        }
+        payKeys(second, 0, MAX_KEY_COUNT);
+        assertOrderedOnce(MAX_KEY_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, MAX_KEY_COUNT})
+    void keysOfARunKeepTheirReceiptsAfterALoss(int keyCount) throws Exception {
+        gatewaySettings = gatewaySettings.withMaxEnvelopeInstructions(MAX_KEY_COUNT);
+        FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
+        DurableGateway first = openGateway(addFaults(getJournal("a"), faults), 0);
+        faults.heartbeatSignal = new CountDownLatch(1);
+        waitUntil(() -> faults.isHeartbeatSuspended);
+        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(0, keyCount)
+                .mapToObj(index ->
+                        first.submit("equal" + index, EQUAL_PAYLOAD, index == 2 ? Instant.ofEpochSecond(1) : null))
+                .toList();
+        faults.heartbeatSignal.countDown();
+        List<Outcome> expected =
+                replies.stream().map(GatewayFixture::waitForOutcome).toList();
+        first.close();
+        assertThat(expected.get(3).receipt().leaf().sequence())
+                .isEqualTo(expected.get(0).receipt().leaf().sequence() + 3);
+
+        DurableGateway second = openActiveGateway("empty");
+        payKeys(second, 0, 1);
+        for (int index = keyCount - 1; index >= 0; index--) {
+            assertThat(waitForOutcome(second.submit("equal" + index, EQUAL_PAYLOAD)))
+                    .isEqualTo(expected.get(index));
+        }
+        assertThat(listOrderedPayloads()).hasSize(keyCount);
     }
 
     @Test
@@ -430,8 +484,7 @@ abstract class StaleJournalContract extends GatewayFixture {
         setBehavior(Behavior.CENSOR);
         long sequence = waitForResult(first.submit("tagged", createPayload(0))).sequence();
         endCensorship(first);
-        Bytes tag =
-                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "tagged");
+        Bytes tag = createKeyTag(Tags.Kind.KEY, "tagged");
         FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(sequence - 1, tag));
 
         assertThat(waitForOutcome(openActiveGateway("empty").submit("tagged", createPayload(0)))
@@ -470,7 +523,7 @@ abstract class StaleJournalContract extends GatewayFixture {
             Journal journal = createContext(getJournal("a"), cluster.getGatewayCredentials(0))
                     .openJournal(database, true, () -> {});
             journal.addOrphans(List.of(new Receipt(receipt.leaf(), receipt.merklePath(), checkpoint)));
-            journal.removeOutcomes(Instant.now().minus(Duration.ofHours(1)).toEpochMilli(), 10);
+            journal.removeOutcomes(Instant.now().minus(Duration.ofHours(1)).toEpochMilli(), 10, Tags::getKeyOffset);
             assertThat(journal.findOrphan(0)).isNotNull();
         }
     }
@@ -784,8 +837,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     /** Orders the tag and the instruction of a pending row. */
     void orderKey(long sequence, int index) {
-        Bytes tag =
-                Tags.createTag(Tags.Kind.KEY, cluster.getGatewayCredentials(0).getClientId(), "k" + index);
+        Bytes tag = createKeyTag(Tags.Kind.KEY, "k" + index);
         GatewayStart history =
                 GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT);
         GatewayStart start = new GatewayStart(history.nextOrdinal(), history.nextSequence(), Map.of(), Set.of());

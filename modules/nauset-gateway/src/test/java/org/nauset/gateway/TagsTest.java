@@ -52,10 +52,10 @@ class TagsTest {
     @Test
     void encodingIsStable() {
         assertThat(Tags.createTag(Tags.Kind.KEY, Digest.ZERO, "invoice-7").toHex())
-                .isEqualTo("d895da1d7cf5089c5ab27e1754db88b80a37269f18a726b7c44632299e98b557");
+                .isEqualTo("cd436857325b9a25d203f0bf69ccab57c978cacd7045c8536b30ef2cc7c8b06a");
         assertThat(Tags.createTag(Tags.Kind.CANCELLATION, Digest.ZERO, "invoice-7")
                         .toHex())
-                .isEqualTo("0ceef0d54d0aeca4d635d234e826fcbec0eb97d6af4121fc22a7e5d4639f3d71");
+                .isEqualTo("5e079c290231511369dedb39f638356890e2e12226b55bf4f1584f20af4c3b00");
     }
 
     private static EntryLeaf createLeaf(EntryKind kind, Bytes payload) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.Checkpoint;
@@ -23,7 +24,6 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.EntryKind;
 
 /**
  * The tables of one gateway key. Changes form one transaction until {@link #commitChanges}. After an SQLException the
@@ -139,7 +139,7 @@ public final class Journal {
             }
             rows.addAll(statements.queryRows(
                     "SELECT " + BINDING_COLUMNS
-                            + ", payload, has_open_key_tag, is_cancel_requested, is_cancellation_tagged"
+                            + ", payload, open_tag_offset, is_cancel_requested, is_cancellation_tagged"
                             + " FROM nauset_pending WHERE sequence BETWEEN ? AND ? ORDER BY sequence",
                     Journal::readPendingRow,
                     firstSequence,
@@ -206,17 +206,17 @@ public final class Journal {
         updateBatch(
                 "INSERT INTO nauset_pending VALUES (?, ?, ?, ?, FALSE, ?, ?, FALSE)",
                 rows,
-                row -> listParameters(row.binding(), row.payload().toByteArray(), row.hasOpenKeyTag()));
+                row -> listParameters(row.binding(), row.payload().toByteArray(), row.openTagOffset()));
     }
 
     /** Saves the tag and cancellation state of each row. */
     public void updatePendingRows(List<PendingRow> rows) throws SQLException {
         updateBatch(
-                "UPDATE nauset_pending SET has_open_key_tag = ?, is_cancel_requested = ?, is_cancellation_tagged = ?"
+                "UPDATE nauset_pending SET open_tag_offset = ?, is_cancel_requested = ?, is_cancellation_tagged = ?"
                         + " WHERE sequence = ?",
                 rows,
                 row -> Arrays.asList(
-                        row.hasOpenKeyTag(),
+                        row.openTagOffset(),
                         row.cancelRequest() != CancelRequest.NONE,
                         row.cancelRequest() == CancelRequest.UNSIGNED
                                 ? null
@@ -257,7 +257,8 @@ public final class Journal {
     }
 
     /** Removes the oldest outcomes that were decided before endMillis, at most maxCount, and each orphan that one of them tags. */
-    public void removeOutcomes(long endMillis, int maxCount) throws SQLException {
+    public void removeOutcomes(long endMillis, int maxCount, ToIntFunction<EntryLeaf> keyOffsetReader)
+            throws SQLException {
         Set<Long> sequences = new TreeSet<>(statements.queryRows(
                 "SELECT sequence FROM nauset_outcomes WHERE decided_millis < ? ORDER BY decided_millis LIMIT ?",
                 row -> row.getLong(1),
@@ -265,10 +266,10 @@ public final class Journal {
                 maxCount));
         if (hasOrphans) {
             // Without its tag, an instruction would count as any key's.
-            List<Long> taggedSequences = listOrphanSequences(List.copyOf(sequences), EntryKind.CANCELLATION).stream()
-                    .map(sequence -> sequence + 1)
+            List<Long> taggedSequences = listOrphanLeaves(List.copyOf(sequences)).stream()
+                    .map(leaf -> leaf.sequence() + keyOffsetReader.applyAsInt(leaf))
                     .toList();
-            sequences.addAll(listOrphanSequences(taggedSequences, EntryKind.INSTRUCTION));
+            listOrphanLeaves(taggedSequences).forEach(leaf -> sequences.add(leaf.sequence()));
         }
         removeOutcomeRows(List.copyOf(sequences));
     }
@@ -340,7 +341,7 @@ public final class Journal {
         savedOrdinal = counters.nextOrdinal;
     }
 
-    private List<Long> listOrphanSequences(List<Long> sequences, EntryKind kind) throws SQLException {
+    private List<EntryLeaf> listOrphanLeaves(List<Long> sequences) throws SQLException {
         // A condition on the key would let the planner scan the index of all orphans.
         return statements
                 .queryRowsIn(
@@ -352,8 +353,6 @@ public final class Journal {
                         sequences)
                 .stream()
                 .flatMap(Optional::stream)
-                .filter(leaf -> leaf.kind() == kind)
-                .map(EntryLeaf::sequence)
                 .toList();
     }
 
@@ -449,7 +448,7 @@ public final class Journal {
         return new PendingRow(
                 readBinding(row),
                 Bytes.wrap(row.getBytes(5)),
-                row.getBoolean(6),
+                row.getInt(6),
                 row.getBoolean(7) ? cancellation : CancelRequest.NONE);
     }
 

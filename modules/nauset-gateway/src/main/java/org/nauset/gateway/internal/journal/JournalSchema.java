@@ -54,7 +54,7 @@ public final class JournalSchema {
             "ALTER TABLE nauset_gateway ADD has_untagged_session BOOLEAN NOT NULL DEFAULT FALSE",
             "ALTER TABLE nauset_gateway ADD pending_count BIGINT NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_gateway ADD outcome_count BIGINT NOT NULL DEFAULT 0",
-            "ALTER TABLE nauset_pending ADD has_open_key_tag BOOLEAN NOT NULL DEFAULT FALSE",
+            "ALTER TABLE nauset_pending ADD open_tag_offset INTEGER NOT NULL DEFAULT 0",
             "ALTER TABLE nauset_pending ADD is_cancellation_tagged BOOLEAN DEFAULT FALSE");
 
     /** The first column of each index, the primary keys apart. A dump creates these after it has loaded every row. */

@@ -5,9 +5,9 @@ import org.nauset.protocol.encoding.Bytes;
 /**
  * An instruction whose receipt is not in the journal.
  *
- * @param hasOpenKeyTag true while the preceding sequence number, which is for the key's tag, has no receipt
+ * @param openTagOffset how far the key's tag is below the row's sequence number; 0 once it has a receipt, or without one
  */
-public record PendingRow(KeyBinding binding, Bytes payload, boolean hasOpenKeyTag, CancelRequest cancelRequest) {
+public record PendingRow(KeyBinding binding, Bytes payload, int openTagOffset, CancelRequest cancelRequest) {
     /** The cancellation that is signed in place of the instruction. */
     public enum CancelRequest {
         NONE,

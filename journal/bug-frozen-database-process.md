@@ -10,10 +10,18 @@
 that froze between a write and its commit keeps its row locks, and no other session can learn whether that transaction will commit. That
 case stays open: an operator must resume or kill the process, whose id the standby logs.
 
-**Why it stays open,** by reasoning and without a prototype. Only a backend itself releases its locks, and SQL can send it only SIGINT and
-SIGTERM, which a stopped process does not handle. Sessions that write only rows of their own would avoid the row locks. But a backend can also
-freeze while it holds the WAL write lock, which blocks every commit of the server, so no schema removes the case. It is an outage of the
-database, and gives no wrong answer. A standby could also copy the tables and treat the copy as a restored backup. But if the frozen transaction then
+**Why it stays open.** Only a backend itself releases its locks, and SQL can send it only SIGINT and SIGTERM, which a stopped process does not
+handle. Renaming, truncating and dropping the table all timed out on its locks. Sessions that write only rows of their own would avoid those.
+To try that best case, a backend of PostgreSQL 15 that committed 20 inserts and one update in a loop was stopped at 30 random times, on a busy machine:
+
+| The stopped backend blocked | Count |
+|---|---|
+| Nothing | 11 |
+| Only its own rows | 2 |
+| An insert into an unrelated table too, for the whole timeout of 5 s | 17 |
+
+So no schema helps in most cases, presumably because the backend holds the WAL write lock. It is an outage of the database, and gives no wrong answer.
+A standby could also copy the tables and treat the copy as a restored backup. But if the frozen transaction then
 commits, its callers get 202 for rows that the copy lacks, which turns the outage into a loss.
 
 **Test.** `PostgresGatewayTest.standbyReplacesAnInstanceWhoseServerProcessIsFrozen` failed with one slot.

@@ -95,11 +95,6 @@ final class ArchiveMiss {
         return Math.clamp(getElapsedMillis(), MIN_RETRY_DELAY_MILLIS, GRACE_PERIOD_MILLIS);
     }
 
-    /** Whether the archive holds every retained block that was certified at the first miss. */
-    boolean isArchiveComplete() {
-        return findExpectedHeight(archive.getAbandonedHeights()) > certifiedHeight;
-    }
-
     /**
      * Returns the error to report if the next lookup also misses, or null to keep waiting. Call it before that lookup,
      * or a block that becomes visible in between would be reported as deleted.

@@ -15,7 +15,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.validator.api.fairness.FairExecutor;
 
-/** One GetReceipt call. It answers NOT_FOUND only if this validator is current and its history has no gap. */
+/** One GetReceipt call. It answers NOT_FOUND only if this validator is current. Its state lists every final number, also before backfill has ended. */
 final class ReceiptQuery {
     /** Bounds the search in memory, which runs on an event loop, to about 1 ms. */
     private static final int MAX_SEARCHED_ENTRY_COUNT = 32_768;
@@ -100,7 +100,7 @@ final class ReceiptQuery {
 
     private void checkSequenceMayBeFinal() throws RefusalException {
         RefusalException.throwIfPresent(stalenessCheck.get());
-        if (miss.isArchiveComplete() && !context.clients().isSequenceFinal(gatewayId, sequence)) {
+        if (!context.clients().isSequenceFinal(gatewayId, sequence)) {
             throw new RefusalException(ErrorCode.NOT_FOUND, "sequence=" + sequence + " is not final at this validator");
         }
     }

@@ -165,12 +165,20 @@ final class ReceiptStreamTest {
         NausetStub stub = fixture.connectAs(gateway);
         var stream = watchReceipts(stub, 0);
         var finalQuery = getReceipt(stub, 0);
-        var unknownQuery = getReceipt(stub, 99);
-        for (ApiError error : List.of(stream.waitForError(), finalQuery.waitForError(), unknownQuery.waitForError())) {
+        for (ApiError error : List.of(stream.waitForError(), finalQuery.waitForError())) {
             assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
             assertThat(error.getMessage()).contains("missingHeight=1");
         }
         expectOrdinals(watchReceipts(stub, 2), 2, 4);
+    }
+
+    @Test
+    void answersNotFoundBeforeBackfillHasEnded() throws Exception {
+        fixture.applyBlock(2, gateway);
+        fixture.appendBlock(2, gateway);
+
+        assertThat(getReceipt(fixture.connectAs(gateway), 4).waitForError().getCode())
+                .isEqualTo(ErrorCode.NOT_FOUND);
     }
 
     @Test

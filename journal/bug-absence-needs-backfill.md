@@ -1,0 +1,13 @@
+# An absence was UNAVAILABLE until backfill had ended
+
+**Found by.** An independent tester (a model) of the client library, as a lead after a change that added members.
+
+**Symptom.** `findReceipt` of an unused number needs `NOT_FOUND` from a quorum. A validator with a gap in its history answered `UNAVAILABLE`, so more than f newcomers, or one beside f faulty validators, failed the call for the whole backfill.
+
+**Cause.** `ReceiptQuery` required a complete archive. But it reads the absence from the ledger's state, which a snapshot restores completely, and from which `GetGatewayStatus` already answered.
+
+**Fix.** The condition is removed. A current validator still answers `UNAVAILABLE` for a final number whose block it lacks.
+
+**Test.** `ReceiptStreamTest.answersNotFoundBeforeBackfillHasEnded`. It replaces the opposite assertion for an unused number in `reportsMissingHistoryAsUnavailable`.
+
+**Cost.** None.

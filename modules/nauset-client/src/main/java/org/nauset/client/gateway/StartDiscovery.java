@@ -47,6 +47,8 @@ final class StartDiscovery implements AutoCloseable {
     private static final Duration FAILED_SCAN_DELAY = Duration.ofMillis(20);
     /** Parallel GetReceipt calls; below the validators' limit of streams per connection. */
     private static final int SCAN_BATCH_SIZE = 8;
+    /** After this time without a finished batch, the scan adds a validator. 49 silent ones then cost 5 s. */
+    private static final long SCAN_HEDGE_MILLIS = 100;
 
     private final ClientContext context;
     private final Credentials credentials;
@@ -83,6 +85,9 @@ final class StartDiscovery implements AutoCloseable {
 
     private record Reply(ValidatorConnection connection, CompletableFuture<GatewayStatus> status) {}
 
+    private record ScanBatch(
+            Hint source, List<Long> candidates, List<CompletableFuture<Long>> lookups, long durationNanos) {}
+
     StartDiscovery(ClientContext context, Credentials credentials, Committee committee, long deadlineNanos) {
         credentials.checkRole(CallerRole.GATEWAY);
         this.context = context;
@@ -108,7 +113,7 @@ final class StartDiscovery implements AutoCloseable {
         NavigableSet<Long> finalSequences =
                 findFinalSequences(hints, openSequence, nextOrdinal - enrolmentCount - openSequence, nextOrdinal);
         addProvenHints(hints, openSequence, finalSequences);
-        long nextSequence = finalSequences.isEmpty() ? openSequence : finalSequences.last() + 1;
+        long nextSequence = findNextSequence(openSequence, finalSequences);
         Set<Long> gaps = LongStream.range(openSequence, nextSequence)
                 .filter(sequence -> !finalSequences.contains(sequence))
                 .boxed()
@@ -137,7 +142,7 @@ final class StartDiscovery implements AutoCloseable {
                 unaskedValidators.clear();
                 askNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS);
             }
-            Reply reply = pollReply();
+            Reply reply = pollQueue(replies, RETRY_DELAY_MILLIS);
             if (context.getCommittee().epoch() != committee.epoch()) {
                 throw new ClientException(ErrorCode.UNAVAILABLE, "epoch=" + committee.epoch() + " has ended");
             }
@@ -164,9 +169,9 @@ final class StartDiscovery implements AutoCloseable {
         status.whenComplete((result, failure) -> replies.add(new Reply(connection, status)));
     }
 
-    private @Nullable Reply pollReply() {
+    private static <T> @Nullable T pollQueue(BlockingQueue<T> queue, long timeoutMillis) {
         try {
-            return replies.poll(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            return queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             return null;
@@ -195,46 +200,74 @@ final class StartDiscovery implements AutoCloseable {
                         > committee.getFaultBound())
                 .boxed()
                 .collect(Collectors.toCollection(TreeSet::new));
-        List<Hint> sources = new ArrayList<>(hints);
-        sources.removeIf(hint -> hint.status.getNextOrdinal() < nextOrdinal);
+        List<Hint> idleSources = new ArrayList<>(hints);
+        idleSources.removeIf(hint -> hint.status.getNextOrdinal() < nextOrdinal);
+        BlockingQueue<ScanBatch> finishedBatches = new LinkedBlockingQueue<>();
         while (sequences.size() < expectedCount) {
             checkDeadline(expectedCount - sequences.size());
-            // Equal shares of the time keep a validator that denies its receipts, or answers slowly, from using up the
-            // timeout.
-            Hint source = Collections.min(sources, Comparator.comparingLong(hint -> hint.scanNanos));
-            long startNanos = System.nanoTime();
-            List<Long> candidates = LongStream.range(Math.max(openSequence, source.scanSequence), endSequence)
-                    .filter(sequence -> !sequences.contains(sequence)
-                            && (source.finalOffsets.isEmpty() || source.claimsFinal(sequence)))
-                    .limit(SCAN_BATCH_SIZE)
-                    .boxed()
-                    .toList();
-            List<CompletableFuture<Long>> lookups = candidates.stream()
-                    .map(candidate -> proveFinal(source, candidate)
-                            .exceptionallyCompose(failure -> isPruned(failure)
-                                    ? confirmPruned(hints, candidate)
-                                    : CompletableFuture.failedFuture(failure)))
-                    .toList();
-            boolean isUseful = addFinalSequences(lookups, sequences) && !candidates.isEmpty();
-            if (isUseful) {
-                source.scanSequence = candidates.get(candidates.size() - 1) + 1;
-            } else {
-                source.scanSequence = candidates.isEmpty() ? openSequence : candidates.get(0);
-                source.scanNanos += PROOF_TIMEOUT.toNanos();
-                Uninterruptibles.sleepUninterruptibly(FAILED_SCAN_DELAY);
+            if (!idleSources.isEmpty()) {
+                // Equal shares of the time keep validators that deny their receipts from using up the timeout.
+                Hint source = Collections.min(idleSources, Comparator.comparingLong(hint -> hint.scanNanos));
+                idleSources.remove(source);
+                List<Long> candidates = LongStream.range(Math.max(openSequence, source.scanSequence), endSequence)
+                        .filter(sequence -> !sequences.contains(sequence)
+                                && (source.finalOffsets.isEmpty() || source.claimsFinal(sequence)))
+                        .limit(SCAN_BATCH_SIZE)
+                        .boxed()
+                        .toList();
+                startBatch(hints, source, candidates).thenAccept(finishedBatches::add);
             }
-            source.scanNanos += System.nanoTime() - startNanos;
+            ScanBatch batch = pollQueue(finishedBatches, SCAN_HEDGE_MILLIS);
+            if (batch != null) {
+                finishBatch(batch, openSequence, sequences);
+                idleSources.add(batch.source());
+            }
         }
         return sequences;
     }
 
+    /** Completes once all lookups have ended. */
+    private CompletableFuture<ScanBatch> startBatch(List<Hint> hints, Hint source, List<Long> candidates) {
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<Long>> lookups = candidates.stream()
+                .map(candidate -> proveFinal(source, candidate)
+                        .exceptionallyCompose(failure -> isPruned(failure)
+                                ? confirmPruned(hints, candidate)
+                                : CompletableFuture.failedFuture(failure)))
+                .toList();
+        return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
+                .handle((result, failure) ->
+                        new ScanBatch(source, candidates, lookups, System.nanoTime() - startNanos));
+    }
+
+    private static void finishBatch(ScanBatch batch, long openSequence, Set<Long> sequences) {
+        Hint source = batch.source();
+        List<Long> candidates = batch.candidates();
+        source.scanNanos += batch.durationNanos();
+        if (addFinalSequences(batch.lookups(), sequences) && !candidates.isEmpty()) {
+            source.scanSequence = candidates.get(candidates.size() - 1) + 1;
+        } else {
+            source.scanSequence = candidates.isEmpty() ? openSequence : candidates.get(0);
+            source.scanNanos += PROOF_TIMEOUT.toNanos();
+            Uninterruptibles.sleepUninterruptibly(FAILED_SCAN_DELAY);
+        }
+    }
+
     /** A block that the last process saw may be known to only one of the honest validators that replied. */
-    private void addProvenHints(List<Hint> hints, long openSequence, Set<Long> finalSequences) {
+    private void addProvenHints(List<Hint> hints, long openSequence, NavigableSet<Long> finalSequences) {
+        long nextSequence = findNextSequence(openSequence, finalSequences);
         List<CompletableFuture<Long>> lookups = hints.stream()
-                .filter(hint -> hint.status.getLowestOpenSequence() > openSequence)
-                .map(hint -> proveFinal(hint, hint.status.getLowestOpenSequence() - 1))
+                .flatMap(hint -> LongStream.of(0, hint.finalOffsets.length())
+                        .distinct()
+                        .map(endOffset -> hint.status.getLowestOpenSequence() + endOffset)
+                        .filter(endSequence -> endSequence > nextSequence)
+                        .mapToObj(endSequence -> proveFinal(hint, endSequence - 1)))
                 .toList();
         addFinalSequences(lookups, finalSequences);
+    }
+
+    private static long findNextSequence(long openSequence, NavigableSet<Long> finalSequences) {
+        return finalSequences.isEmpty() ? openSequence : finalSequences.last() + 1;
     }
 
     /** Completes with sequence if the validator has its receipt. */

@@ -131,6 +131,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** How many of the next GetStatus calls fail. */
     public final AtomicInteger failingStatusCount = new AtomicInteger();
 
+    /** If false, GetReceipt calls get no reply. */
+    public volatile boolean answersLookups = true;
+
+    public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
+
     private int queuedCount;
     private long reportedHeight;
     private int cutOffBlockCount;
@@ -327,8 +332,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     @Override
     public void getReceipt(GetReceiptRequest request, StreamObserver<ReceiptBatch> responses) {
         lookupCount.incrementAndGet();
-        if (rejectPruned(
-                responses, leaf -> !leaf.kind().isRegistration() && leaf.sequence() == request.getSequence())) {
+        if (!answersLookups
+                || rejectPruned(
+                        responses, leaf -> !leaf.kind().isRegistration() && leaf.sequence() == request.getSequence())) {
             return;
         }
         replyOnce(
@@ -348,20 +354,21 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         replyOnce(
                 responses,
                 () -> Optional.of(
-                        behavior == Behavior.LOW_HINT
-                                ? GatewayStatus.getDefaultInstance()
-                                : GatewayStatus.newBuilder()
-                                        .setLowestOpenSequence(findCaller().lowestOpenSequence + offset)
-                                        .setNextOrdinal(findCaller().nextOrdinal + offset)
-                                        .setIsRevoked(findCaller().isRevoked || offset > 0)
-                                        .setFinalSequences(
-                                                listsFinalSequences && request.getListFinalSequences()
-                                                        ? encodeFinalSequences()
-                                                        : ByteString.EMPTY)
-                                        .setContestedEndOrdinal(contestedEndOrdinal)
-                                        .setHasAssignedEntries(assignsEntries && request.getOwnEndOrdinal() > 0)
-                                        .setIsClaimedByOther(isClaimedByOther)
-                                        .build()));
+                                behavior == Behavior.LOW_HINT
+                                        ? GatewayStatus.getDefaultInstance()
+                                        : GatewayStatus.newBuilder()
+                                                .setLowestOpenSequence(findCaller().lowestOpenSequence + offset)
+                                                .setNextOrdinal(findCaller().nextOrdinal + offset)
+                                                .setIsRevoked(findCaller().isRevoked || offset > 0)
+                                                .setFinalSequences(
+                                                        listsFinalSequences && request.getListFinalSequences()
+                                                                ? encodeFinalSequences()
+                                                                : ByteString.EMPTY)
+                                                .setContestedEndOrdinal(contestedEndOrdinal)
+                                                .setHasAssignedEntries(assignsEntries && request.getOwnEndOrdinal() > 0)
+                                                .setIsClaimedByOther(isClaimedByOther)
+                                                .build())
+                        .map(gatewayStatusFilter));
     }
 
     @Override

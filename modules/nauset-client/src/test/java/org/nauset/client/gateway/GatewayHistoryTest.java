@@ -289,6 +289,25 @@ class GatewayHistoryTest {
                 .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
     }
 
+    /** In some of the cases, the liars are the first two validators that the search asks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 8, 11})
+    void streamsItsStartFromTheOnlyArchiveAlthoughMessagesNeverEnd(int firstLiarIndex) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 15);
+        List<Receipt> receipts = new ArrayList<>();
+        Gateway gateway = Gateway.open(
+                ports, GatewaySettings.DEFAULTS, new GatewayStart(0, 1, Map.of(), Set.of()), receipts::add);
+        ports.setFault(Fault.ENDLESS_MESSAGE, firstLiarIndex, firstLiarIndex + 4);
+        ports.runUntil(500);
+        ports.setFault(Fault.ENDLESS_MESSAGE, 0, 1);
+
+        ports.runUntil(40_000);
+
+        assertThat(receipts).hasSize(1);
+        assertThat(gateway.waitForTermination()).isNotDone();
+    }
+
     @Test
     void backsOffAfterAFalsePruned() {
         ports.setFault(Fault.PRUNED, 0, 1);

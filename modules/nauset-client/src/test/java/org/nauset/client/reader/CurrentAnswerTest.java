@@ -145,6 +145,26 @@ class CurrentAnswerTest {
         assertThat(history.findEndPosition()).isEqualTo(2);
     }
 
+    /** No block follows the reported rounds, as during a pause of ordering. */
+    @Test
+    void closeEndsARunningEndQuery() {
+        ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getGatewayCredentials(0));
+        cluster.getValidators()
+                .forEach(validator -> validator.setStatusFilter(status -> {
+                    client.close();
+                    return status.setLastSignedRound(1000);
+                }));
+
+        assertThatThrownBy(() -> client.findReceipt(2)).hasMessage("UNAVAILABLE: the client is closed");
+    }
+
+    @Test
+    void closedClientStartsNoEndQuery() {
+        history.close();
+
+        assertThatThrownBy(history::findEndPosition).hasMessage("UNAVAILABLE: the client is closed");
+    }
+
     @Test
     void failsWithoutAQuorum() {
         cluster.getValidator(0).crash();

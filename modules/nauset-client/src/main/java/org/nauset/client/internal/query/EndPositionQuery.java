@@ -100,12 +100,23 @@ public final class EndPositionQuery {
     /** Also returns, even without a quorum, once a verified checkpoint reaches sufficientPosition. */
     public static OrderEnd findEnd(
             ClientContext context, Credentials credentials, Duration timeout, long sufficientPosition) {
+        return findEnd(context, credentials, timeout, sufficientPosition, () -> {});
+    }
+
+    /** @param cancellationCheck runs before each poll, and ends the query by throwing */
+    static OrderEnd findEnd(
+            ClientContext context,
+            Credentials credentials,
+            Duration timeout,
+            long sufficientPosition,
+            Runnable cancellationCheck) {
+        cancellationCheck.run();
         // The sum may overflow; only differences are used.
         long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
         return HedgedCaller.repeatInNewEpochs(
                 context,
                 committee -> new EndPositionQuery(context, credentials, committee, deadlineNanos)
-                        .askValidators(sufficientPosition));
+                        .askValidators(sufficientPosition, cancellationCheck));
     }
 
     /** Returns a query that runs only once its validator has certified the block at end, so that an absence is current. */
@@ -142,12 +153,13 @@ public final class EndPositionQuery {
                 connection.getValidatorIndex(), ApiErrors.createError(ErrorCode.UNAVAILABLE, message));
     }
 
-    private OrderEnd askValidators(long sufficientPosition) {
+    private OrderEnd askValidators(long sufficientPosition, Runnable cancellationCheck) {
         try {
             unansweredValidators.addAll(context.listValidators(credentials));
             unansweredValidators.forEach(this::connectValidator);
             // The last reply may be the one that reveals a new epoch, or the cause of the failure.
             while (!isKeyRevoked() && (!unansweredValidators.isEmpty() || isQuorumPossible())) {
+                cancellationCheck.run();
                 Reply reply = replies.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
                 if (computeRemainingTime().isNegative()
                         || context.getCommittee().epoch() != committee.epoch()) {

@@ -175,7 +175,7 @@ public final class HedgedCaller implements AutoCloseable {
                 if (errors.hasPrunedQuorum() && System.nanoTime() - repeatNanos >= HEDGE_DELAY_NANOS) {
                     repeatNanos = System.nanoTime();
                     failedValidators.stream()
-                            .filter(index -> !errors.hasPrunedAnswer(index)
+                            .filter(index -> !errors.lacksData(index)
                                     && !connections.containsKey(index)
                                     && !unaskedValidators.contains(index))
                             .toList()
@@ -215,14 +215,18 @@ public final class HedgedCaller implements AutoCloseable {
         openConnections.forEach(ValidatorConnection::close);
     }
 
+    void checkOpen() {
+        if (isClosed) {
+            throw new ClientException(ErrorCode.UNAVAILABLE, "the client is closed");
+        }
+    }
+
     private static long getMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private ValidatorConnection openConnection(int validatorIndex) {
-        if (isClosed) {
-            throw new ClientException(ErrorCode.UNAVAILABLE, "the client is closed");
-        }
+        checkOpen();
         ValidatorConnection connection = context.openConnection(credentials, validatorIndex, context.selectEventLoop());
         openConnections.add(connection);
         return connection;

@@ -51,8 +51,8 @@ public final class HistoryCaller implements AutoCloseable {
             if (endQueryCount == callIndex) {
                 endQueryCount = callIndex + 1;
                 try {
-                    lastEnd = CompletableFuture.completedFuture(
-                            EndPositionQuery.findEnd(context, credentials, QUERY_TIMEOUT));
+                    lastEnd = CompletableFuture.completedFuture(EndPositionQuery.findEnd(
+                            context, credentials, QUERY_TIMEOUT, Long.MAX_VALUE, caller::checkOpen));
                 } catch (RuntimeException error) {
                     lastEnd = CompletableFuture.failedFuture(error);
                 }

@@ -107,7 +107,7 @@ final class RetentionSearch {
             startPass();
         }
         // A false PRUNED therefore costs few handshakes at a time.
-        while (streams.size() < 2 * (prunedCount + 1) && !unaskedValidators.isEmpty()) {
+        while (countRecentStreams(nowMillis) < 2L * (prunedCount + 1) && !unaskedValidators.isEmpty()) {
             streams.add(new Stream(unaskedValidators.remove(), nowMillis));
         }
         return streams.stream().mapToLong(stream -> stream.deadlineMillis).min().orElse(nextPassMillis);
@@ -117,6 +117,13 @@ final class RetentionSearch {
         streams.forEach(stream -> stream.connection.close());
         streams.clear();
         unaskedValidators.clear();
+    }
+
+    /** Liars can keep their streams open for over an hour with the parts of one message. */
+    private long countRecentStreams(long nowMillis) {
+        return streams.stream()
+                .filter(stream -> nowMillis - stream.startMillis < ErrorTally.ANSWER_TIMEOUT_MILLIS)
+                .count();
     }
 
     private boolean isLinkDelivering(int validatorIndex) {
@@ -169,10 +176,12 @@ final class RetentionSearch {
     private final class Stream implements GatewayConnection.Listener {
         final int validatorIndex;
         final GatewayConnection connection;
+        final long startMillis;
         long deadlineMillis;
 
         Stream(int validatorIndex, long nowMillis) {
             this.validatorIndex = validatorIndex;
+            startMillis = nowMillis;
             deadlineMillis = nowMillis + ErrorTally.ANSWER_TIMEOUT_MILLIS;
             connection = ports.openConnection(validatorIndex, this);
             connection.startReceipts(sources.getNextOrdinal());

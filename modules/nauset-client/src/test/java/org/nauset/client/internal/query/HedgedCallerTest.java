@@ -4,12 +4,37 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.grpc.ErrorCode;
 
 class HedgedCallerTest {
+    /** Each call of validators 0 and 1 fails when the other one is asked, or after 5 s, so their repeated calls overlap. */
+    @Test
+    void reportsPrunedAlthoughTwoValidatorsFailInTurn() throws IOException {
+        AtomicReference<CompletableFuture<Object>> openCall = new AtomicReference<>(new CompletableFuture<>());
+        Function<ValidatorConnection, CompletableFuture<Object>> query = connection -> {
+            if (connection.getValidatorIndex() >= 2) {
+                return CompletableFuture.failedFuture(new ClientException(ErrorCode.PRUNED, "test"));
+            }
+            CompletableFuture<Object> call = new CompletableFuture<>().completeOnTimeout("", 5, TimeUnit.SECONDS);
+            openCall.getAndSet(call).complete("");
+            return call.thenCompose(
+                    ended -> CompletableFuture.failedFuture(new ClientException(ErrorCode.UNAVAILABLE, "test")));
+        };
+
+        try (FakeCluster cluster = new FakeCluster(7, 1);
+                HedgedCaller caller = new HedgedCaller(cluster.getContext(), cluster.getReaderCredentials())) {
+            assertThatThrownBy(() -> caller.callAnyValidator(query, FakeCluster.TIMEOUT, "no answer"))
+                    .hasMessageStartingWith("PRUNED");
+        }
+    }
+
     @Test
     void reportsPrunedAlthoughOneCallDoesNotEnd() throws IOException {
         try (FakeCluster cluster = new FakeCluster(4, 1);

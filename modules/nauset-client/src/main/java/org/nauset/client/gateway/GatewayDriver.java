@@ -273,12 +273,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             return;
         }
         completeInstruction(instruction, receipt);
-        hasSkippedReceipt = hasSkippedReceipt || !instruction.needsLookup;
-        if (isSampling) {
-            isSampling = false;
-            table.listSequences(open -> open.needsLookup || hasSkippedReceipt, Integer.MAX_VALUE)
-                    .forEach(lookups::addSequence);
-        }
+        extendLookups(instruction);
     }
 
     @Override
@@ -305,6 +300,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                     .setMessage("sequence=" + sequence + " was used earlier, and its receipt is no longer retained: "
                             + error.getError().getMessage())
                     .build()));
+            extendLookups(instruction);
         }
     }
 
@@ -319,6 +315,16 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public int getPrimaryIndex() {
         return routerStatistics.primaryValidatorIndex();
+    }
+
+    /** A lookup has decided instruction, so the other late ones probably need one too. */
+    private void extendLookups(PendingInstruction instruction) {
+        hasSkippedReceipt = hasSkippedReceipt || !instruction.needsLookup;
+        if (isSampling) {
+            isSampling = false;
+            table.listSequences(open -> open.needsLookup || hasSkippedReceipt, Integer.MAX_VALUE)
+                    .forEach(lookups::addSequence);
+        }
     }
 
     private void pollEpoch() {

@@ -66,6 +66,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
 
     private final GatewayPorts ports;
     private final Listener listener;
+    private final PrunedLookups prunedLookups;
 
     /** By sequence number, the undecided lookups. Bounded by the instructions in flight. */
     private final Map<Long, Evidence> lookups = new HashMap<>();
@@ -95,6 +96,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     ReceiptLookups(GatewayPorts ports, Listener listener) {
         this.ports = ports;
         this.listener = listener;
+        prunedLookups = new PrunedLookups(ports, this::handleReceipt, this::tryDecidePruned, listener::handleEvent);
         validatorIndex = ports.getDirectory().listPreferred(ports.getIdentity().memberIndex()).stream()
                 .findFirst()
                 .orElseGet(() ->
@@ -109,6 +111,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
 
     void removeSequence(long sequence) {
         lookups.remove(sequence);
+        prunedLookups.removeSequence(sequence);
         queuedSequences.remove(sequence);
     }
 
@@ -126,12 +129,16 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     /** From now on no number can become final, so NOT_FOUND from f + 1 validators that have the revocation decides a lookup. */
     void recordRevocation(long ordinal) {
         revocationOrdinal = ordinal;
-        close();
+        closeConnection();
         queuedSequences.addAll(lookups.keySet());
     }
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
+        return Math.min(advanceRounds(nowMillis), prunedLookups.runStep(nowMillis));
+    }
+
+    private long advanceRounds(long nowMillis) {
         if (nowMillis >= statusDeadlineMillis) {
             leaveValidator();
         }
@@ -146,7 +153,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         if (lookups.isEmpty()) {
             hasHedged = false;
             if (nowMillis - roundEndMillis >= IDLE_MILLIS) {
-                close();
+                closeConnection();
             }
             return connection == null ? Long.MAX_VALUE : roundEndMillis + IDLE_MILLIS;
         }
@@ -161,8 +168,13 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         return startRound(nowMillis);
     }
 
-    /** Discards the results of the open requests. */
     void close() {
+        closeConnection();
+        prunedLookups.close();
+    }
+
+    /** Discards the results of the open requests. */
+    private void closeConnection() {
         if (connection != null) {
             connection.close();
             connection = null;
@@ -201,13 +213,13 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         if (statusDeadlineMillis != Long.MAX_VALUE || (revocationOrdinal >= 0 && !hasRevocation)) {
             List.copyOf(queuedSequences).forEach(sequence -> recordError(sequence, error));
         }
-        close();
+        closeConnection();
         needsNextValidator = true;
         roundEndMillis = ports.getMillis();
     }
 
     private void selectValidator(int nextIndex, long nowMillis) {
-        close();
+        closeConnection();
         needsNextValidator = false;
         validatorIndex = nextIndex;
         roundEndMillis = nowMillis;
@@ -238,13 +250,15 @@ final class ReceiptLookups implements GatewayConnection.Listener {
             queuedSequences.remove(sequence);
             connection.requestReceipt(
                     sequence,
-                    receipt -> endLookup(() -> {
-                        removeSequence(sequence);
-                        listener.handleFoundReceipt(receipt);
-                    }),
+                    receipt -> endLookup(() -> handleReceipt(receipt)),
                     error -> endLookup(() -> recordError(sequence, error)));
         }
         return hedgeMillis;
+    }
+
+    private void handleReceipt(Receipt receipt) {
+        removeSequence(receipt.leaf().sequence());
+        listener.handleFoundReceipt(receipt);
     }
 
     private void endLookup(Runnable resultHandler) {
@@ -268,14 +282,10 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         if (code == ErrorCode.NOT_FOUND && hasRevocation) {
             evidence.denyingValidators.set(validatorIndex);
         }
-        if (evidence.errors != null) {
-            evidence.errors.addError(validatorIndex, error);
+        if (tryDecidePruned(validatorIndex, sequence, error)) {
+            return;
         }
-        ClientException pruned = evidence.errors == null ? null : evidence.errors.findPrunedError();
-        if (pruned != null) {
-            removeSequence(sequence);
-            listener.handlePrunedReceipt(sequence, pruned);
-        } else if (countDenials(evidence) > ports.getCommittee().getFaultBound()) {
+        if (countDenials(evidence) > ports.getCommittee().getFaultBound()) {
             removeSequence(sequence);
             listener.handleUnusedSequence(sequence);
         } else if (evidence.errors == null && revocationOrdinal < 0) {
@@ -285,6 +295,25 @@ final class ReceiptLookups implements GatewayConnection.Listener {
             // The PRUNED may have been a lie.
             listener.handleFailedLookup(sequence, error);
         }
+    }
+
+    /** Records the answer if any validator has answered PRUNED, and returns whether that ends the lookup. */
+    private boolean tryDecidePruned(int answeringIndex, long sequence, ClientException error) {
+        Evidence evidence = lookups.get(sequence);
+        ErrorTally errors = evidence == null ? null : evidence.errors;
+        if (errors == null) {
+            return false;
+        }
+        errors.addError(answeringIndex, error);
+        if (error.getCode() == ErrorCode.PRUNED) {
+            prunedLookups.recordPrunedAnswer(answeringIndex, sequence, errors);
+        }
+        ClientException pruned = errors.findPrunedError();
+        if (pruned != null) {
+            removeSequence(sequence);
+            listener.handlePrunedReceipt(sequence, pruned);
+        }
+        return pruned != null;
     }
 
     private long countDenials(Evidence evidence) {

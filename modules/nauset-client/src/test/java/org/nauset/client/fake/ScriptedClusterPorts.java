@@ -31,6 +31,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         STALE,
         /** Denies every entry, and streams them all the same. */
         DENYING,
+        /** Denies each receipt just before the timeout of its lookup. */
+        SLOW_DENYING,
         /** Reports 1,000 further entries, and denies every receipt. */
         EXAGGERATING,
         /** Has none of the entries. */
@@ -53,11 +55,14 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
     }
 
     private static final long STREAM_DELAY_MILLIS = 300;
+    private static final long PRUNED_DELAY_MILLIS = 500;
+    private static final long LOOKUP_TIMEOUT_MILLIS = 5000;
 
     private final List<Receipt> receipts = new ArrayList<>();
     private final List<Long> sentSequences = new ArrayList<>();
     private final Map<Long, Receipt> receiptsBySequence = new HashMap<>();
     private boolean isRevoked;
+    private boolean hasLookupDelays;
     private int slowPartCount;
     private int prunedCount;
     private final Map<Integer, Fault> faults = new HashMap<>();
@@ -67,6 +72,11 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
     public void setFault(Fault fault, int firstIndex, int endIndex) {
         IntStream.range(firstIndex, endIndex).forEach(index -> faults.put(index, fault));
+    }
+
+    /** As with real validators, a lookup's PRUNED then takes 0.5 s, and a lookup at a frozen one times out. */
+    public void enableLookupDelays() {
+        hasLookupDelays = true;
     }
 
     /** The open connections stop forwarding, without a reset. */
@@ -228,8 +238,17 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
             ErrorCode code = fault == Fault.STALE
                     ? ErrorCode.UNAVAILABLE
                     : fault == Fault.PRUNED && receipt.isPresent() ? ErrorCode.PRUNED : ErrorCode.NOT_FOUND;
+            if (hasLookupDelays && fault == Fault.FROZEN) {
+                scheduleTask(LOOKUP_TIMEOUT_MILLIS, () -> {
+                    if (!isClosed) {
+                        errorHandler.accept(new ClientException(ErrorCode.UNAVAILABLE, "test"));
+                    }
+                });
+            }
             scheduleReply(
-                    1,
+                    hasLookupDelays && code == ErrorCode.PRUNED
+                            ? PRUNED_DELAY_MILLIS
+                            : fault == Fault.SLOW_DENYING ? LOOKUP_TIMEOUT_MILLIS - 100 : 1,
                     () -> receipt.filter(found -> fault == Fault.NONE)
                             .ifPresentOrElse(
                                     receiptHandler, () -> errorHandler.accept(new ClientException(code, "test"))),

@@ -3,6 +3,7 @@ package org.nauset.client.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.ScriptedClusterPorts;
@@ -191,6 +193,42 @@ class GatewayHistoryTest {
 
         assertThatThrownBy(() -> runForStatuses(gateway.getResumedSubmissions()))
                 .hasMessageContaining("PRUNED:");
+    }
+
+    /** One validator answers 32 such lookups per second, and one that denies them slowly 3. */
+    @ParameterizedTest
+    @CsvSource({"PRUNED, 90", "DOWN, 150", "FROZEN, 150", "EXAGGERATING, 150", "SLOW_DENYING, 750"})
+    void reportsThousandsOfPrunedRepeats(Fault fault, long timeoutSeconds) {
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(fault, 1, 6);
+        List<Submission> submissions = repeatPayments(2000);
+
+        ports.runUntil(timeoutSeconds * 1000);
+
+        assertPruned(submissions);
+        assertThat(ports.getConnectionCount()).isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void reportsThousandsOfPrunedNumbersThatItsStartSkips() {
+        addPayments(0, 2000);
+        ports.enableLookupDelays();
+        ports.setFault(Fault.PRUNED, 0, 16);
+        Map<Long, Bytes> payloads = Maps.toMap(LongStream.range(0, 2000).iterator(), sequence -> PAYLOAD);
+        Gateway gateway = openGateway(new GatewayStart(2000, 2000, payloads, Set.of()));
+
+        ports.runUntil(90_000);
+
+        assertPruned(gateway.getResumedSubmissions());
+    }
+
+    @Test
+    void findsThousandsOfRepeatsInTheOnlyArchive() {
+        ports.setFault(Fault.PRUNED, 0, 15);
+        ports.setFault(Fault.FROZEN, 1, 6);
+        List<Submission> submissions = repeatPayments(2000);
+
+        assertThat(runForStatuses(submissions)).containsOnly(Status.FINAL);
     }
 
     /** The receipts precede the start, or the gateway has delivered them. */
@@ -413,6 +451,25 @@ class GatewayHistoryTest {
     private void addPayments(long firstSequence, long endSequence) {
         LongStream.range(firstSequence, endSequence)
                 .forEach(sequence -> ports.addEntry(EntryKind.INSTRUCTION, sequence, PAYLOAD));
+    }
+
+    private List<Submission> repeatPayments(int count) {
+        addPayments(0, count);
+        ports.enableLookupDelays();
+        Gateway gateway = openGateway(new GatewayStart(count, count, Map.of(), Set.of()));
+        return LongStream.range(0, count)
+                .mapToObj(sequence -> gateway.submit(sequence, PAYLOAD))
+                .toList();
+    }
+
+    private static void assertPruned(List<Submission> submissions) {
+        assertThat(submissions.stream()
+                        .filter(submission -> !submission.outcome().isDone())
+                        .count())
+                .isZero();
+        assertThat(submissions)
+                .allSatisfy(submission ->
+                        assertThatThrownBy(submission.outcome()::join).hasMessageContaining("PRUNED:"));
     }
 
     private Gateway openGateway(GatewayStart start) {

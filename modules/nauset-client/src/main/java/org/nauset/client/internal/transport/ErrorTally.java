@@ -69,7 +69,11 @@ public final class ErrorTally {
         long lifetimeMillis = Math.max(
                 MIN_ERROR_LIFETIME_MILLIS,
                 ERROR_LIFETIME_MILLIS_PER_VALIDATOR * committee.get().getValidatorCount());
-        failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > lifetimeMillis);
+        // Otherwise slow liars could delay the result until the quorum's answers expire, again and again.
+        boolean keepsPruned = hasPrunedQuorum();
+        failures.values()
+                .removeIf(failure -> nowMillis - failure.timeMillis() > lifetimeMillis
+                        && !(keepsPruned && failure.error().getCode() == ErrorCode.PRUNED));
     }
 
     /** Once a quorum has answered PRUNED, a validator fails by showing that it lags, or by a stream that delivers nothing. */

@@ -1,6 +1,6 @@
 # An absence was UNAVAILABLE until backfill had ended
 
-**Found by.** An independent tester (a model) of the client library, as a lead after a change that added members.
+**Found by.** An independent tester (a model) that checked clients' records, after another one's lead.
 
 **Symptom.** `findReceipt` of an unused number needs `NOT_FOUND` from a quorum. A validator with a gap in its history answered `UNAVAILABLE`, so more than f newcomers, or one beside f faulty validators, failed the call for the whole backfill.
 

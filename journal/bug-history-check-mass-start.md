@@ -30,7 +30,22 @@ numbers and a limit of 3,500. The difference is about one ordering by cold valid
 | That, with shorter or longer delays between connection attempts | 3,540 to 4,060 |
 | That, with nonces in one of two units, or one of four under a backlog | 3,500 to 3,990 |
 
+A second series tried about 70 combinations with eight seeds each, in runs that were shortened to 10 s before the start and 14 s after it. Each row but the last includes those above it.
+
+| Change | Mean p99 in ms | Range |
+|---|---|---|
+| None | 4,073 | 3,780 to 4,390 |
+| Every link is asked at the end of its handshake, held instructions count eightfold, and a light gateway with another link postpones its home | 3,667 | 3,340 to 4,050 |
+| Under a backlog, a validator may spend 16 saved nonce units in one of four units | 3,565 | 3,330 to 3,780 |
+| After an outage, the second handshake starts after 1.5 s and each further one after 1 s; 40% earlier from eight held instructions | 3,478 | 3,210 to 3,730 |
+| A timer of 100 ms until the first link answers | 3,423 | 3,240 to 3,740 |
+| For comparison: supplied numbers, and no change | 2,992 | 2,500 to 3,340 |
+
+These gained nothing: making the first prover the primary, opening a busy gateway's links during its check, shorter or longer reconnection delays, a faster retry after a refused proof, and nonces in every unit.
+The best combination meets the limit with the test's seed, but misses it with two of the eight on which it was selected. It was not kept: it would pass the test by its seed, with six changes to rules that were tuned on hosts.
+
 Signing while the proof is pending cannot work: a liar can order the envelope before the nonce, and its receipt then cannot be told from an earlier process's.
+What remains is a protocol change, an envelope that is valid only after its nonce's unit, so that both need one ordering.
 
 **The end of an epoch.** An independent tester (a model) saw a first `submit(payload)` take 30 s when its nonce's unit was discarded. With the request repeated every 2.5 s, that script's 693 starts across
 two changes all took under 3 s, except five in the cold process's first moment, with up to 3.6 s.

@@ -191,13 +191,14 @@ class SqliteGatewayTest extends DurableGatewayContract {
         waitForResult(first.cancel("k0"));
         endCensorship(first);
         committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
-        cluster.getLedger().delayedSequences = sequence -> sequence <= lastSequence;
+        cluster.getLedger().delayedSequences = sequence -> sequence > lastSequence;
         setBehavior(Behavior.WITHHOLD);
         DurableGateway second = openFencingGateway("a");
-        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() > MIN_RESERVED_COUNT + 1);
-        endCensorship(second);
-        cluster.getLedger().delayedSequences = sequence -> false;
         waitForEntry(MIN_RESERVED_COUNT + 1);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        FakeCluster.waitUntil(
+                () -> cluster.getLedger().getEntries().stream().anyMatch(entry -> entry.sequence() > lastSequence));
+        endCensorship(second);
 
         DurableGateway third = openActiveGateway("a");
         assertThat(waitForOutcome(third.find("k0")).status()).isEqualTo(Outcome.Status.CANCELLED);

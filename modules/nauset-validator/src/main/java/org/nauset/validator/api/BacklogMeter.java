@@ -4,9 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nauset.validator.api.fairness.SharedResource.Allocation;
 
 /**
  * Between {@link FrameCopier} and gRPC, charges all input and output of a connection since its oldest unsent write. gRPC
@@ -14,8 +12,7 @@ import org.nauset.validator.api.fairness.SharedResource.Allocation;
  * neither for a call that gRPC refuses itself, or that the client resets.
  */
 final class BacklogMeter extends ChannelDuplexHandler {
-    private final Supplier<Allocation> allocator;
-    private @Nullable Allocation allocation;
+    private final BufferCharge charge;
     /** The newest write since the last flush. Writes complete in order. */
     private @Nullable ChannelPromise unflushedWrite;
 
@@ -26,8 +23,8 @@ final class BacklogMeter extends ChannelDuplexHandler {
     private long flushedTrafficBytes;
     private long releasedTrafficBytes;
 
-    BacklogMeter(Supplier<Allocation> allocator) {
-        this.allocator = allocator;
+    BacklogMeter(BufferCharge charge) {
+        this.charge = charge;
     }
 
     @Override
@@ -68,14 +65,6 @@ final class BacklogMeter extends ChannelDuplexHandler {
     }
 
     private void updateCharge() {
-        if (unsentFlushCount > 0) {
-            if (allocation == null) {
-                allocation = allocator.get();
-            }
-            allocation.setAmount(trafficBytes - releasedTrafficBytes);
-        } else if (allocation != null) {
-            allocation.release();
-            allocation = null;
-        }
+        charge.setAmount(unsentFlushCount > 0 ? trafficBytes - releasedTrafficBytes : 0);
     }
 }

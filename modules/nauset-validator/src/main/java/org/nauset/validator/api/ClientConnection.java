@@ -1,6 +1,7 @@
 package org.nauset.validator.api;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
@@ -50,6 +51,8 @@ final class ClientConnection {
     /** Everything received before the authentication, since gRPC may hold all of it. */
     private final Allocation handshakeBytes;
 
+    private final StreamMeter streamMeter =
+            new StreamMeter(new BufferCharge(this::allocateBuffers), task -> scheduleTask(task, 0));
     private final Future<?> authenticationTimer;
     private final Map<Caller, Bytes> verifiedSignatures = new HashMap<>();
     private final List<Runnable> closeActions = new ArrayList<>();
@@ -142,7 +145,7 @@ final class ClientConnection {
         if (!isClosing.get()) {
             isRegistered = true;
             handshakeSlot.resetAge();
-            channel.pipeline().addFirst(new ReadThrottle(this));
+            channel.pipeline().addFirst(new ReadThrottle(this), new MemoryErrorReporter(executors.getFailureHandler()));
             registration.run();
             var _ = channel.closeFuture().addListener(_ -> closeActions.forEach(Runnable::run));
         }
@@ -203,7 +206,9 @@ final class ClientConnection {
         }
     }
 
+    /** Must be called while gRPC starts the call. */
     void recordCall() {
+        streamMeter.recordCall();
         long nowNanos = System.nanoTime();
         if (!callRate.tryConsume(1, nowNanos)) {
             throttleEndNanos = nowNanos + THROTTLE_DURATION_NANOS;
@@ -289,10 +294,12 @@ final class ClientConnection {
     private void addFrameHandlers() {
         ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
         if (tlsContext != null) {
-            BacklogMeter meter = new BacklogMeter(this::allocateBuffers);
-            channel.pipeline()
-                    .addAfter(tlsContext.name(), null, meter)
-                    .addAfter(tlsContext.name(), null, new FrameCopier());
+            List<ChannelHandler> handlers = List.of(
+                    new FrameCopier(),
+                    new BacklogMeter(new BufferCharge(this::allocateBuffers)),
+                    streamMeter.createInstaller(),
+                    new MemoryErrorReporter(executors.getFailureHandler()));
+            handlers.reversed().forEach(handler -> channel.pipeline().addAfter(tlsContext.name(), null, handler));
         }
     }
 

@@ -95,6 +95,10 @@ final class ServiceExecutors implements AutoCloseable {
         return liveReaderExecutor;
     }
 
+    Consumer<Throwable> getFailureHandler() {
+        return failureHandler;
+    }
+
     long getUsedNanos(int memberIndex) {
         return serviceBudget.getUsedNanos(memberIndex) + readerBudget.getUsedNanos(memberIndex);
     }

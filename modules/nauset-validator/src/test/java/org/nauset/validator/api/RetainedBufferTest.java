@@ -14,6 +14,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.grpc.GetStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.validator.api.fairness.Account;
 
 /** A gateway writes HTTP/2 frames that make gRPC retain more than it reports. */
 final class RetainedBufferTest {
@@ -78,10 +80,10 @@ final class RetainedBufferTest {
 
             assertThatIOException().isThrownBy(() -> {
                 // Each refusal repeats the name, so they fill the socket's buffers.
-                String methodName = "nauset.v1.Nauset/" + "x".repeat(7000);
+                Http2Headers headers = createHeaders("nauset.v1.Nauset/" + "x".repeat(7000));
                 for (int callIndex = 1; callIndex <= 10_000; callIndex++) {
                     int streamId = STREAM_ID + 2 * callIndex;
-                    output.write(encodeHeaders(streamId, methodName));
+                    output.write(encodeHeaders(streamId, headers));
                     for (int frameIndex = 0; frameIndex < 4; frameIndex++) {
                         output.write(encodeFrame(Http2FrameTypes.DATA, 0, streamId, new byte[16_000]));
                     }
@@ -93,6 +95,39 @@ final class RetainedBufferTest {
         ApiFixture.waitUntil(() -> fixture.server.getConnectionCount() == 0 && fixture.getBufferedBytes(0) == 0);
         assertThat(fixture.server.getResources().getEvictionCount(ResourceKind.BUFFERED_BYTES))
                 .isOne();
+    }
+
+    /** With a stream window of zero, the body of each HTTP error stays in gRPC's flow controller. */
+    @Test
+    void chargesUnsentHttpErrorsOfAnUnauthenticatedClient() throws Exception {
+        assertOutsiderCharge("text/plain", 100L * StreamMeter.REJECTED_STREAM_BYTES);
+    }
+
+    @Test
+    void chargesRefusedCallsThatTheClientLeavesOpen() throws Exception {
+        assertOutsiderCharge(
+                "application/grpc", (100L - StreamMeter.FREE_ENDED_CALL_COUNT) * StreamMeter.ENDED_CALL_BYTES);
+    }
+
+    /** Opens 100 streams without a token. */
+    private void assertOutsiderCharge(String contentType, long minChargeBytes) throws Exception {
+        try (SSLSocket socket = openSocket()) {
+            OutputStream output = socket.getOutputStream();
+            output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+            byte[] zeroWindow = ByteBuffer.allocate(6)
+                    .putChar(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
+                    .array();
+            output.write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, zeroWindow));
+            for (int streamId = 1; streamId < 200; streamId += 2) {
+                Http2Headers headers =
+                        createHeaders(NausetGrpc.getSubmitMethod().getFullMethodName());
+                headers.set("content-type", contentType).remove(AuthenticationToken.METADATA_KEY.name());
+                output.write(encodeHeaders(streamId, headers));
+            }
+
+            ApiFixture.waitUntil(() -> fixture.getBufferedBytes(Account.UNAUTHENTICATED) >= minChargeBytes);
+        }
+        ApiFixture.waitUntil(() -> fixture.getBufferedBytes(Account.UNAUTHENTICATED) == 0);
     }
 
     /** The growth of gRPC's pooled buffers with an incomplete request of 900 bytes among 14 MB of ignored frames. */
@@ -144,29 +179,30 @@ final class RetainedBufferTest {
     private static void startSubmitRequest(OutputStream output) throws IOException, Http2Exception {
         output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
         output.write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]));
-        output.write(encodeHeaders(STREAM_ID, NausetGrpc.getSubmitMethod().getFullMethodName()));
+        output.write(encodeHeaders(
+                STREAM_ID, createHeaders(NausetGrpc.getSubmitMethod().getFullMethodName())));
         byte[] messagePrefix =
                 ByteBuffer.allocate(5).put((byte) 0).putInt(1 << 20).array();
         output.write(encodeFrame(Http2FrameTypes.DATA, 0, STREAM_ID, messagePrefix));
     }
 
-    private static byte[] encodeHeaders(int streamId, String methodName) throws Http2Exception {
+    private static Http2Headers createHeaders(String methodName) {
+        return new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("https")
+                .authority("nauset")
+                .path("/" + methodName)
+                .set("content-type", "application/grpc")
+                .set("te", "trailers")
+                .set(
+                        AuthenticationToken.METADATA_KEY.name(),
+                        Base64.getEncoder().encodeToString(getGateway(0).createToken(0)));
+    }
+
+    private static byte[] encodeHeaders(int streamId, Http2Headers headers) throws Http2Exception {
         ByteBuf headerBlock = Unpooled.buffer();
         try (DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder()) {
-            encoder.encodeHeaders(
-                    streamId,
-                    new DefaultHttp2Headers()
-                            .method("POST")
-                            .scheme("https")
-                            .authority("nauset")
-                            .path("/" + methodName)
-                            .set("content-type", "application/grpc")
-                            .set("te", "trailers")
-                            .set(
-                                    AuthenticationToken.METADATA_KEY.name(),
-                                    Base64.getEncoder()
-                                            .encodeToString(getGateway(0).createToken(0))),
-                    headerBlock);
+            encoder.encodeHeaders(streamId, headers, headerBlock);
         }
         return encodeFrame(Http2FrameTypes.HEADERS, END_HEADERS_FLAG, streamId, ByteBufUtil.getBytes(headerBlock));
     }

@@ -18,3 +18,5 @@ would explain the one; `SilentLinkTest.getsItsFirstReceiptInTimeAlthoughAllOfIts
 
 **Same mistake.** That tester also saw a repeated final number take 4.7 to 7.3 s beside frozen validators, because its lookup waited 5 s for each. After 1 s without a reply, it now moves to the
 gateway's primary validator. `SilentLinkTest.findsTheReceiptOfARepeatedNumberInTimeAlthoughTheFirstValidatorsAreFrozen` failed without that.
+Another tester (a model) still measured 7.2 s when the primary itself froze. After 2 s, also on an open connection, the lookup now moves to the next validator (`...AlthoughItsPrimaryFreezes`). It moves only once,
+so that saturated validators get few further handshakes; each further frozen validator costs 5 s.

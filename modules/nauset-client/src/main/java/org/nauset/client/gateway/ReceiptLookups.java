@@ -47,7 +47,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     private static final long RETRY_DELAY_MILLIS = 100;
 
     private static final long STATUS_TIMEOUT_MILLIS = 3000;
-    /** After this time without any reply on a new connection, the lookups move to the gateway's primary validator. */
+    /** After this time without any reply in a round, the lookups move to the gateway's primary validator; after twice that, away from it. */
     private static final long HEDGE_DELAY_MILLIS = 1000;
 
     /** What validators have answered for one sequence number. */
@@ -79,7 +79,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     private int openCount;
     private boolean needsNextValidator;
     private long roundEndMillis;
-    /** Long.MAX_VALUE unless the connection has yet to reply. */
+    /** Long.MAX_VALUE unless the round has had no reply. */
     private long hedgeMillis = Long.MAX_VALUE;
     /** Once per series of lookups, so that a primary that denies them cannot keep them from the other validators. */
     private boolean hasHedged;
@@ -146,9 +146,14 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         if (nowMillis >= hedgeMillis && primaryIndex >= 0 && primaryIndex != validatorIndex) {
             hasHedged = true;
             selectValidator(primaryIndex, nowMillis);
+        } else if (nowMillis - HEDGE_DELAY_MILLIS >= hedgeMillis && primaryIndex == validatorIndex) {
+            // A deferred repeat sends no envelope, so the router does not notice that its primary is frozen.
+            hasHedged = true;
+            selectValidator(ports.getDirectory().findSuccessor(validatorIndex), nowMillis);
         }
         if (openCount > 0 || statusDeadlineMillis != Long.MAX_VALUE) {
-            return hedgeMillis > nowMillis ? Math.min(hedgeMillis, statusDeadlineMillis) : statusDeadlineMillis;
+            long dueMillis = hedgeMillis > nowMillis ? hedgeMillis : hedgeMillis + HEDGE_DELAY_MILLIS;
+            return dueMillis > nowMillis ? Math.min(dueMillis, statusDeadlineMillis) : statusDeadlineMillis;
         }
         if (lookups.isEmpty()) {
             hasHedged = false;
@@ -238,13 +243,13 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         }
         if (connection == null) {
             connection = ports.openConnection(validatorIndex, this);
-            hedgeMillis = hasHedged || revocationOrdinal >= 0 ? Long.MAX_VALUE : nowMillis + HEDGE_DELAY_MILLIS;
         }
         if (revocationOrdinal >= 0 && !hasRevocation) {
             statusDeadlineMillis = nowMillis + STATUS_TIMEOUT_MILLIS;
             connection.requestStatus();
             return statusDeadlineMillis;
         }
+        hedgeMillis = hasHedged || revocationOrdinal >= 0 ? Long.MAX_VALUE : nowMillis + HEDGE_DELAY_MILLIS;
         for (; openCount < ROUND_SIZE && !queuedSequences.isEmpty(); openCount++) {
             long sequence = queuedSequences.first();
             queuedSequences.remove(sequence);

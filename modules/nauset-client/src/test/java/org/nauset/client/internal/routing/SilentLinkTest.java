@@ -101,6 +101,24 @@ class SilentLinkTest {
         assertThat(submission.outcome()).isDone();
     }
 
+    /** An earlier lookup leaves its connection open. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsTheReceiptOfARepeatedNumberInTimeAlthoughItsPrimaryFreezes(boolean hasEarlierLookup) {
+        gateway.submit(0, Bytes.EMPTY);
+        ports.runUntil(1000);
+        if (hasEarlierLookup) {
+            gateway.submit(0, Bytes.EMPTY);
+        }
+        ports.runUntil(2000);
+        ports.setFault(Fault.FROZEN, 0, 1);
+
+        Submission submission = gateway.submit(0, Bytes.EMPTY);
+        ports.runUntil(5000);
+
+        assertThat(submission.outcome()).isCompleted();
+    }
+
     @Test
     void replacesDeadConnectionsToAllValidators() {
         submitUntil(10_000);

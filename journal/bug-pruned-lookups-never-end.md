@@ -13,6 +13,6 @@ while it delivers receipts. A pruned sample starts the other lookups, as a found
 **Failed attempt.** With only that, five liars that deny each number after 4.9 s stopped all progress at 300 s: an expired answer broke the quorum, which restarted the wait for the liars. The answers of a quorum no longer expire.
 
 **Test.** `GatewayHistoryTest.reportsThousandsOfPrunedRepeats`, `reportsThousandsOfPrunedNumbersThatItsStartSkips` and `findsThousandsOfRepeatsInTheOnlyArchive`. In simulated time, about 30 numbers end per second, 26 beside f frozen validators, and 3 beside slow liars.
-The tester's script took 14 s for 223 keys, and 45 s for 222 beside a frozen validator, together with the durable gateway's own search for retained receipts.
+The tester's script took 14 s for 223 keys, and 45 s for 222 beside a frozen validator, together with the durable gateway's own search for retained receipts. In its second script, 4,000 repeats of a plain gateway ended in 219 s on a busy machine; before, none had in 900 s.
 
 **Cost.** One more connection to every validator while such lookups last, and two for a false `PRUNED` that is not refuted within 1 s.

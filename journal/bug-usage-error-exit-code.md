@@ -7,8 +7,9 @@ failed operation. A script that retries on 1 would repeat a command that can nev
 
 **Cause.** Only the parser's own errors gave 2. Checks inside the commands threw the exception of any other failure.
 
-**Fix.** Those checks throw `UsageException`, which `CommandRunner` maps to 2.
+**Fix.** Those checks throw `UsageException`, which `CommandRunner` maps to 2. An independent tester (a model) of the connectors
+found it again in `gateway serve --key-retention-hours`, and `--journal-url` had it too.
 
-**Test.** `BadInputTest.distinguishesAUsageErrorFromAFailure`. The old exit code was seen by running the commands, not with this test.
+**Test.** `BadInputTest.distinguishesAUsageErrorFromAFailure`. It failed without the fix of those two; the others were seen by running the commands.
 
 **Cost.** None.

@@ -86,11 +86,15 @@ class BadInputTest {
                                 .assertFailure("gateway=xy; expected"),
                         runCommand("gateway", "serve", config, "--state-dir=state", "--listen=nonsense")
                                 .assertFailure("expected host:port"),
+                        runCommand("gateway", "serve", config, "--state-dir=state", "--key-retention-hours=0")
+                                .assertFailure("expected above 0"),
+                        runCommand("gateway", "serve", config, "--state-dir=state", "--journal-url=nonsense")
+                                .assertFailure("expected jdbc:postgresql"),
                         runCommand("reconfigure", "status", config, "--wait-for-epoch=-1")
                                 .assertFailure("wait_for_epoch=-1"),
                         runCommand("tail", "--config=absent.toml", "--from=0").assertFailure("absent.toml")))
                 .extracting(CommandResult::exitCode)
-                .containsExactly(2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1);
+                .containsExactly(2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1);
     }
 
     @Test

@@ -82,10 +82,7 @@ public final class GatewayCommand {
             name = "serve",
             description = "Submits each idempotency key exactly once, over HTTP. Runs in the foreground.")
     void serveRequests(@Mixin ServeOptions options) throws Exception {
-        JournalSettings journal = (options.journalUrl == null
-                        ? JournalSettings.createForSqlite(options.stateDirectory.resolve("journal.sqlite"))
-                        : JournalSettings.createForPostgres(options.journalUrl))
-                .withKeyRetention(Duration.ofHours(options.keyRetentionHours));
+        JournalSettings journal = createJournalSettings(options);
         ClientConfig config = ClientConfig.read(options.configOption.getFile());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
         try (GatewayServer server = new GatewayServer(
@@ -106,6 +103,17 @@ public final class GatewayCommand {
             } finally {
                 opened.cancel(false);
             }
+        }
+    }
+
+    private static JournalSettings createJournalSettings(ServeOptions options) {
+        try {
+            return (options.journalUrl == null
+                            ? JournalSettings.createForSqlite(options.stateDirectory.resolve("journal.sqlite"))
+                            : JournalSettings.createForPostgres(options.journalUrl))
+                    .withKeyRetention(Duration.ofHours(options.keyRetentionHours));
+        } catch (IllegalArgumentException exception) {
+            throw new UsageException(String.valueOf(exception.getMessage()));
         }
     }
 

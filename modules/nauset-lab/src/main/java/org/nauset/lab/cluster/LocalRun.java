@@ -98,10 +98,10 @@ final class LocalRun implements AutoCloseable {
             startValidator(validatorIndex, jvmOptions);
         }
         List<ValidatorSupervisor> initialSupervisors = supervisors.subList(0, scenario.validatorCount());
-        ValidatorProcesses.waitUntil(
+        boolean hasTimedOut = !ValidatorProcesses.waitUntil(
                 () -> hasValidatorFailed() || initialSupervisors.stream().allMatch(LocalRun::isReady), START_TIMEOUT);
         for (ValidatorSupervisor supervisor : initialSupervisors) {
-            if (hasValidatorFailed() ? supervisor.hasFailed() : !isReady(supervisor)) {
+            if (hasValidatorFailed() ? supervisor.hasFailed() : hasTimedOut && !isReady(supervisor)) {
                 throw new CommandException("validator=%s did not become ready; see %s"
                         .formatted(
                                 supervisor.getSetup().validatorIndex(),

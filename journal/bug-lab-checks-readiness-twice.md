@@ -1,0 +1,13 @@
+# A cluster run could fail its start although every validator had been ready
+
+**Found by.** An independent tester (a model) of the core, once, on a busy machine.
+
+**How it showed.** `nauset-lab run` reported "did not become ready" for a validator that was voting.
+
+**Cause.** By reading: after its wait had succeeded, `LocalRun` probed every validator again, and one slow probe ended the run.
+
+**Fix.** It probes again only after a timeout, to name the validator.
+
+**Test.** None: it needs a probe that times out between two others. The fault checks of a run are unchanged.
+
+**Cost.** None.

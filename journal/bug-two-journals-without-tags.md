@@ -21,4 +21,4 @@ does. See also `keyThatIsCancelledDuringAnotherJournalsFenceIsNotPaid` and `canc
 `sessionWithoutATagSignsOneRowUntilItsFirstPayment` was removed with its rule.
 
 **Cost.** One more receipt latency at each start, and three columns. Before protocol version 3, an instance whose member is at its limit of gaps
-answers only known keys, and its status says why. A fence that is longer than the sequence window is followed by a short one.
+answers only known keys, and its status says why. A fence that is [long](bug-marker-blocks-discovery.md) is followed by a short one.

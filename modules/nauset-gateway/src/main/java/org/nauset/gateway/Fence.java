@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 final class Fence {
     private static final Logger LOGGER = LoggerFactory.getLogger(Fence.class);
     private static final int MAX_SAVED_TAG_COUNT = 64;
+    /** With validators of earlier releases, the next discovery looks up each open number below the marker. */
+    private static final int MAX_UNTAGGED_MARKER_DISTANCE = 512;
 
     private final SessionContext context;
     private final Journal journal;
@@ -71,7 +73,9 @@ final class Fence {
         counters.hasUntaggedSession |= tag.isEmpty();
         List<Integer> offsets = tag.isEmpty() ? context.limits().markerOffsets().get() : List.of(0);
         journal.extendFence(counters.fenceEndSequence + offsets.get(offsets.size() - 1));
-        marker.startMarker(firstSequence, offsets, history, context.getSequenceWindow());
+        int maxDistance =
+                Math.min(context.getSequenceWindow(), tag.isEmpty() ? MAX_UNTAGGED_MARKER_DISTANCE : Integer.MAX_VALUE);
+        marker.startMarker(firstSequence, offsets, history, maxDistance);
         markerDeadlineNanos =
                 System.nanoTime() + context.limits().markerTimeout().toNanos();
         if (!tag.isEmpty() && !marker.isExclusive()) {
@@ -111,7 +115,8 @@ final class Fence {
             return false;
         }
         if (counters.deferredEndSequence == 0) {
-            return counters.sealedEndSequence >= history.nextSequence();
+            // Another copy's keys may be under the rows that were never signed.
+            return Math.min(counters.sealedEndSequence, counters.signableEndSequence) >= history.nextSequence();
         }
         // Another instance reaches the marker only through these numbers.
         return counters.sealedEndSequence >= counters.deferredStartSequence

@@ -40,8 +40,8 @@ final class FenceMarker {
                 .toList();
     }
 
-    /** Puts the marker at the end of the fence, or of the sequence window if that is lower. */
-    void startMarker(long firstSequence, List<Integer> offsets, GatewayStart history, int sequenceWindow) {
+    /** Puts the marker at the end of the fence, but within maxDistance of its lowest open number. */
+    void startMarker(long firstSequence, List<Integer> offsets, GatewayStart history, int maxDistance) {
         fenceStartSequence = firstSequence;
         isContested = false;
         boolean isInherited = counters.deferredEndSequence != 0;
@@ -50,14 +50,16 @@ final class FenceMarker {
         long lowestOpenSequence = history.cancelledSequences().stream()
                 .filter(sequence -> sequence >= deferredSequence)
                 .reduce(unusedSequence, Math::min);
-        endSequence = Math.min(counters.fenceEndSequence, lowestOpenSequence + sequenceWindow);
+        endSequence = Math.min(counters.fenceEndSequence, lowestOpenSequence + maxDistance);
         long startSequence = endSequence - 1 - offsets.get(offsets.size() - 1);
         offsets.forEach(offset -> openSequences.add(startSequence + offset));
-        openSequences.headSet(unusedSequence).clear();
+        openSequences.removeIf(sequence -> sequence < deferredSequence || HistoryDiscovery.isFinal(sequence, history));
         counters.deferredStartSequence = deferredSequence;
         counters.deferredEndSequence =
                 isInherited ? Math.min(counters.deferredEndSequence, startSequence) : startSequence;
-        if (openSequences.isEmpty()) {
+        // The journal may have the receipt of a lower number that a stale history reports as open.
+        if (openSequences.isEmpty()
+                || (endSequence < counters.fenceEndSequence && history.nextOrdinal() < counters.nextOrdinal)) {
             abandonMarker();
         }
     }

@@ -279,10 +279,11 @@ class SqliteGatewayTest extends DurableGatewayContract {
         assertOrderedOnce(6);
     }
 
-    @Test
-    void markerOfALongFenceIsWithinTheSequenceWindow() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"256, 256", "65536, 512"})
+    void markerOfALongFenceIsNearItsLowestOpenNumber(int sequenceWindow, int expectedDistance) throws Exception {
         committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
-        committees.sequenceWindow = 256;
+        committees.sequenceWindow = sequenceWindow;
         markerOffsets = FenceMarker.drawOffsets();
         openActiveGateway("a").close();
         int entryCount = cluster.getLedger().getEntries().size();
@@ -290,7 +291,8 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
         payKeys(openActiveGateway("a"), 0, 1);
         assertThat(cluster.getLedger().getEntries().subList(entryCount, entryCount + markerOffsets.size()))
-                .allMatch(entry -> entry.sequence() >= entryCount + 128 && entry.sequence() < entryCount + 256);
+                .allMatch(entry -> entry.sequence() >= entryCount + expectedDistance - 128
+                        && entry.sequence() < entryCount + expectedDistance);
     }
 
     @ParameterizedTest

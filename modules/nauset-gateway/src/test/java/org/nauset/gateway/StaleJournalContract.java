@@ -680,14 +680,21 @@ abstract class StaleJournalContract extends GatewayFixture {
         assertOrderedOnce(2);
     }
 
-    @Test
-    void prunedFenceSignsNoRowThatAnotherJournalMayHavePaid() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prunedFenceSignsNoRowThatAnotherJournalMayHavePaid(boolean isMarkerAbandoned) throws Exception {
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
         submitKeys(first, 0, MAX_KEY_COUNT);
         closeConnections(first);
-        interruptFence("a");
+        if (isMarkerAbandoned) {
+            markerTimeout = Duration.ZERO;
+        }
+        DurableGateway interrupted = openFencingGateway("a");
+        // The step of this request abandons a late marker.
+        waitForResult(interrupted.find("k0"));
+        endCensorship(interrupted);
         DurableGateway second = openActiveGateway("replica");
         payKeys(second, MAX_KEY_COUNT - 1, 1);
         second.close();

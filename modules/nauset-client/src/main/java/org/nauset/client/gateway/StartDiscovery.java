@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ final class StartDiscovery implements AutoCloseable {
     private static final Duration FAILED_SCAN_DELAY = Duration.ofMillis(20);
     /** Parallel GetReceipt calls; below the validators' limit of streams per connection. */
     private static final int SCAN_BATCH_SIZE = 8;
-    /** After this time without a finished batch, the scan adds a validator. 49 silent ones then cost 5 s. */
+    /** After this time without a finished batch, the scan retries one more failed validator. */
     private static final long SCAN_HEDGE_MILLIS = 100;
 
     private final ClientContext context;
@@ -70,6 +69,9 @@ final class StartDiscovery implements AutoCloseable {
 
         /** The number that the scan asks it for next. */
         long scanSequence;
+
+        /** True once a lookup has failed, or the scan has reached its end. */
+        boolean hasFailed;
 
         Hint(ValidatorConnection connection, GatewayStatus status) {
             this.connection = connection;
@@ -203,11 +205,20 @@ final class StartDiscovery implements AutoCloseable {
         List<Hint> idleSources = new ArrayList<>(hints);
         idleSources.removeIf(hint -> hint.status.getNextOrdinal() < nextOrdinal);
         BlockingQueue<ScanBatch> finishedBatches = new LinkedBlockingQueue<>();
+        Hint retriedSource = null;
         while (sequences.size() < expectedCount) {
             checkDeadline(expectedCount - sequences.size());
-            if (!idleSources.isEmpty()) {
+            List<Hint> sources = new ArrayList<>(idleSources);
+            sources.removeIf(hint -> hint.hasFailed);
+            if (retriedSource == null && sources.size() < idleSources.size()) {
                 // Equal shares of the time keep validators that deny their receipts from using up the timeout.
-                Hint source = Collections.min(idleSources, Comparator.comparingLong(hint -> hint.scanNanos));
+                retriedSource = idleSources.stream()
+                        .filter(hint -> hint.hasFailed)
+                        .min(Comparator.comparingLong(hint -> hint.scanNanos))
+                        .orElseThrow();
+                sources.add(retriedSource);
+            }
+            for (Hint source : sources) {
                 idleSources.remove(source);
                 List<Long> candidates = LongStream.range(Math.max(openSequence, source.scanSequence), endSequence)
                         .filter(sequence -> !sequences.contains(sequence)
@@ -218,6 +229,9 @@ final class StartDiscovery implements AutoCloseable {
                 startBatch(hints, source, candidates).thenAccept(finishedBatches::add);
             }
             ScanBatch batch = pollQueue(finishedBatches, SCAN_HEDGE_MILLIS);
+            if (batch == null || batch.source().equals(retriedSource)) {
+                retriedSource = null;
+            }
             if (batch != null) {
                 finishBatch(batch, openSequence, sequences);
                 idleSources.add(batch.source());
@@ -248,6 +262,7 @@ final class StartDiscovery implements AutoCloseable {
             source.scanSequence = candidates.get(candidates.size() - 1) + 1;
         } else {
             source.scanSequence = candidates.isEmpty() ? openSequence : candidates.get(0);
+            source.hasFailed = true;
             source.scanNanos += PROOF_TIMEOUT.toNanos();
             Uninterruptibles.sleepUninterruptibly(FAILED_SCAN_DELAY);
         }

@@ -44,7 +44,7 @@ public final class JournalCounters {
     /** The number after the highest foreign entry since the journal was last active, fence tags apart; 0 without one. */
     public long foreignEndSequence;
 
-    /** While foreignEndSequence is 0, no entry that the journal lacks below this number ends a key that it lacks. */
+    /** While foreignEndSequence is 0, no entry that the journal lacks under a signed number below this one ends a lost key. */
     public long sealedEndSequence;
 
     /** By when the newest entry that may be any lost key's outcome was final; 0 without one. */

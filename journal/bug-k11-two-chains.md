@@ -11,7 +11,9 @@ so more than f of them stop the cluster and certify nothing. A second chain now 
 A snapshot also holds each creator's highest ordered timestamp, which never decreases within an epoch. The restored validators have not seen the intact one's later
 units, so their snapshot has an older timestamp for it, and it now stops before installing that snapshot. This needs no block and no new format.
 
-**What stays open.** That check passes if the other chain has entered another epoch, or if for every creator it has a unit as new as the own chain's. The intact validator
+An epoch's proof has the last header of the epoch before. The validator stops if that header does not follow its own last one, by height, position or, where they are adjacent, digest.
+
+**What stays open.** These checks pass if the other chain has ended the epoch further on than the own chain reaches, or if for every creator it has a unit as new as the own chain's. The intact validator
 then had none ordered since the backups, or a copy of it has signed the other chain. In that case the validator still serves both chains until the linking block arrives, and for ever if no peer has it. With today's format it cannot
 know: a snapshot commits to no earlier header, so the same bytes are valid in a run in which the peers' chain continues its own. It must install them there, or it could
 never rejoin after retention.
@@ -22,5 +24,6 @@ never rejoin after retention.
 | Some earlier header digests in each snapshot | One must lie between the first conflict and the own last block, which may be one height of any age. It would also need a new protocol version |
 | Stop serving the old blocks until they are linked | Every validator that rejoins after retention would withhold confirmed history, perhaps its last copy |
 
-**Tests.** `ConflictingChainTest.stopsBeforeInstallingASnapshotThatLacksItsUnits` failed without the check of timestamps.
+**Tests.** `ConflictingChainTest.stopsBeforeInstallingASnapshotThatLacksItsUnits` failed without the check of timestamps, and
+`stopsBeforeEnteringAnEpochThatStartsBelowItsOwnHeightOrPosition` without that of the proof.
 `stopsAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains` is an expected failure.

@@ -214,6 +214,18 @@ public final class BlockChain {
         return true;
     }
 
+    /** Stops the validator if the last header of its epoch, from a verified proof, cannot follow the own blocks. */
+    public void checkEpochEnd(BlockHeader last) {
+        if (last.height() == certifiedTip.height() + 1) {
+            ChainConflicts.checkPredecessor(certifiedTip.headerDigest(), last);
+        }
+        if (last.getEndPosition() < certifiedTip.nextPosition()
+                || (last.height() <= certifiedTip.height() && !new Tip(last).equals(certifiedTip))) {
+            throw ChainConflicts.createFailure(
+                    "the epoch ends with header=" + last + ", which does not follow the own tip=" + certifiedTip);
+        }
+    }
+
     /** Takes a verified checkpoint, and ignores it unless its block is the next one and is built here. */
     public void offerCheckpoint(Checkpoint checkpoint) {
         CheckpointExchange.OpenBlock built =

@@ -276,6 +276,12 @@ public final class EpochRunner {
 
     /** After a downloaded snapshot, the core keeps running until the proofs have been downloaded too. */
     private void stopSessionIfEnded(EpochSession current) {
+        // A worker may add a proof at any time.
+        int newestEpoch = getNewestEpoch();
+        if (newestEpoch > current.getNumber()) {
+            EpochProof next = proofs.getChain().getProofs().get(current.getNumber());
+            current.core.getChain().checkEpochEnd(next.checkpoint().header());
+        }
         EpochEnd end = current.core.getChain().findEnd();
         if (end == null) {
             if (current.isEndUnobtainable()) {
@@ -285,7 +291,7 @@ public final class EpochRunner {
             return;
         }
         EpochProof proof = end.proof();
-        if (end.nextEpoch() <= getNewestEpoch()) {
+        if (end.nextEpoch() <= newestEpoch) {
             current.stop();
             enterEpoch(end);
         } else if (proof != null) {

@@ -6,21 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.block.ChainConflicts;
+import org.nauset.consensus.epoch.EpochNetwork;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
+import org.nauset.consensus.message.EpochProofReply;
+import org.nauset.consensus.message.EpochProofRequest;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
+import org.nauset.protocol.epoch.EpochChain;
 
 /** Two clusters with the same keys certify different chains. Validator 0 of one then has only peers that serve the other. */
 class ConflictingChainTest {
@@ -101,6 +109,29 @@ class ConflictingChainTest {
         assertThat(getSnapshotHeight()).isLessThan(OTHER_HEIGHT);
     }
 
+    /** The other chain has as many entries of each client after its change, and no block of it is served. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsBeforeEnteringAnEpochThatStartsBelowItsOwnHeightOrPosition(boolean isOwnChainLonger) {
+        certifyPayment(cluster, "pay A");
+        otherCluster.waitForHeight(30);
+        if (isOwnChainLonger) {
+            certifyPayment(otherCluster, "pay B");
+        }
+        long lastHeight = new ScriptedChanges(otherCluster).activateVersion2().startHeight();
+        if (isOwnChainLonger) {
+            cluster.waitForHeight(lastHeight + 1);
+        } else {
+            otherCluster.waitForHeight(lastHeight + 5);
+            certifyPayment(otherCluster, "pay B");
+        }
+
+        serveOtherChain(() -> false, /* servesSnapshot= */ true);
+
+        assertValidatorStops("the epoch ends");
+        assertThat(getSnapshotHeight()).isLessThan(OTHER_HEIGHT);
+    }
+
     /** A copy of validator 0 has signed the other chain's units too (journal/bug-k11-two-chains.md). */
     @Test
     @ExpectedToFail("a snapshot commits to no earlier header")
@@ -136,12 +167,21 @@ class ConflictingChainTest {
         otherCluster.waitForHeight(OTHER_HEIGHT + 1);
         BlockArchive archive = otherCluster.getProcess(1).getArchive();
         Snapshot snapshot = archive.readNewestSnapshot();
+        EpochChain epochs = new ScriptedChanges(otherCluster).chain.getEpochs();
         for (int index = 1; index < 4; index++) {
             cluster.stopValidator(index);
             ByzantinePeer source = new ByzantinePeer(cluster, index);
+            PeerNetwork epochNetwork = new EpochNetwork(
+                    cluster.simulation.getNetwork().createMemberPort(index),
+                    epochs.getNewest().getNumber(),
+                    IntStream.range(0, 4),
+                    index,
+                    (_, _) -> {});
             source.setResponder((peer, message) -> {
                 if (message instanceof PeerStatus && peer == 0) {
-                    source.network.send(0, new PeerStatus(OTHER_HEIGHT, OTHER_HEIGHT, 1, 0, new BitSet()));
+                    epochNetwork.send(0, new PeerStatus(OTHER_HEIGHT, OTHER_HEIGHT, 1, 0, new BitSet()));
+                } else if (message instanceof EpochProofRequest) {
+                    epochNetwork.send(0, new EpochProofReply(epochs.getProofs().getFirst()));
                 } else if (message instanceof SnapshotRequest request && servesSnapshot) {
                     source.network.send(
                             0, new SnapshotReply(request.requestId(), snapshot.checkpoint(), snapshot.state()));

@@ -68,6 +68,9 @@ By reading, liars can repeat it with further gateways; new enrolments cost three
 | That, and ordered units precede the flooders' assigned ones | 3,751 to 11,151 |
 | Attested at once, and rounds of up to 1 s | 3,277 to 4,183 |
 | The detector also counts obsolete envelopes and registrations | Repeated enrolments: 2,391 to 5,883, from about 1,250 |
+| No detector, four seeds that give 4,471 to 7,315: every validator paces by the unattested envelopes of earlier rounds | 3,061 to 6,619 |
+| That, and the interval falls by at most 10% per round | 2,833 to 5,647 |
+| Both, and a miss counts by the unit's envelopes | 2,575 to 10,287 |
 
 Real processes show that onset too. Four validators and their load of 500/s shared four busy cores, which left each about 0.2 cores for verification, and one filled its units with 8,192 envelopes.
 One run each; every accepted instruction became final.

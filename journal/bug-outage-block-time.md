@@ -10,8 +10,15 @@ In each case one of four validators is stopped or slow, and another's clock is b
 | An epoch change | The continued time began again at the last block's | The process keeps it | `epochChangesBesideAStoppedValidatorAndAWrongClockMisdateNoInstruction` |
 
 Each failed without the fix. The [earlier proof](bug-stopped-validator-block-time.md) that the first row had no fix was wrong: the two runs do not have the same inputs, because the last block's time differs.
-A clock that is over 2 s below the continued time is over 1 s wrong. Counting it gives it no more than a liar has, so a wrong jump still needs m wrong clocks at once, and m correct, connected ones refute it.
+A clock that is over 2 s below an earlier timestamp is over 1 s wrong. Counting it gives it no more than a liar has, so a wrong jump still needs m wrong clocks at once, and m correct, connected ones refute it.
 `outageBesideAStoppedValidatorLetsNoMinorityMoveBlockTime` and `clockThatIsBehindConfirmsNoJumpWhileAllValidatorsAreConnected` guard that.
+
+Another tester (a model) broke the first version on real processes, and its author (a model) the second.
+
+| Defect | Fix | Test, which failed before |
+|---|---|---|
+| Two clocks were a year ahead, and a third validator stopped. After a suspend of 3 s its correct clock seemed behind the continued time, and block time moved a year ahead for good | A clock is compared once, with the own timestamp that its unit links | `suspendBesideAStoppedValidatorLetsNoMinorityMoveBlockTime` |
+| The same once block time led by a few seconds, as after hours of drift | The clock must be further below that timestamp than the own clock is above, so a lead at most doubles. This leaves the lag after an outage of over half the offset | `smallLeadBesideAStoppedValidatorLetsNoMinorityMoveBlockTimeFurther` |
 
 **What cannot be fixed** is an outage that is longer than the offset. Take seven validators, of which 0 and 1 are slow or down, and let the last block have time T.
 
@@ -24,5 +31,4 @@ The honest one of 3, 4 and 5 has the same inputs in both. Run B has four correct
 This also rules out confirming the outage's duration by how far a majority's clocks have advanced. Waiting for the absent validators would let a clock stop ordering.
 `outageBesideAStoppedValidatorAndASlightlyWrongClockMisdatesNoInstruction` is an expected failure.
 
-**Cost.** Block time moves ahead for good if m clocks are wrong at once, of which f + 1 are ahead, while correct ones are absent. Before, all m had to be ahead.
-While block time is ahead of the true time, correct clocks look wrong too.
+**Cost.** Block time moves ahead for good if m clocks are wrong at once, of which f + 1 are ahead, while correct ones are absent. The others must be further behind than those are ahead. Before, all m had to be ahead.

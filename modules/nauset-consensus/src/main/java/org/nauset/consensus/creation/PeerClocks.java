@@ -13,9 +13,13 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.unit.UnitReference;
 
 /** Estimates each validator's clock from that in its newest unit, plus the monotonic time since then. */
 final class PeerClocks {
+    /** A clock that is further below an own timestamp is wrong by over 1 s, because that timestamp leads by at most 1 s. */
+    private static final long MIN_WRONG_LAG_MILLIS = 2 * UnitClock.MAX_LEAD_MILLIS;
+
     /**
      * Each offset is a wall clock minus the own monotonic time.
      *
@@ -23,8 +27,10 @@ final class PeerClocks {
      * @param ownOffsetMillis the own clock's before the arrival, and the most that the unit confirms. So the last unit of a
      *     validator that stopped with a wrong clock confirms no later jump of the own clock
      * @param maxOffsetMillis as if the unit had been created with the own unit that it links; never behind a correct clock
+     * @param isBehind the clock was wrong when the unit was created
      */
-    private record Sample(long round, long arrivalOffsetMillis, long ownOffsetMillis, long maxOffsetMillis) {
+    private record Sample(
+            long round, long arrivalOffsetMillis, long ownOffsetMillis, long maxOffsetMillis, boolean isBehind) {
         long getAgreedOffsetMillis() {
             return Math.min(arrivalOffsetMillis, ownOffsetMillis);
         }
@@ -68,12 +74,11 @@ final class PeerClocks {
 
     /**
      * Returns a time that is ahead only if a majority of the clocks is wrong at once: each of them has confirmed it, or is
-     * below minCorrectMillis.
+     * provably behind.
      */
-    long estimateUndisputedMillis(long minCorrectMillis) {
-        long minOffsetMillis = LongMath.saturatedSubtract(minCorrectMillis, context.getNowMillis());
-        ToLongFunction<Sample> offsetGetter = sample ->
-                sample.maxOffsetMillis() < minOffsetMillis ? sample.ownOffsetMillis() : sample.getAgreedOffsetMillis();
+    long estimateUndisputedMillis() {
+        ToLongFunction<Sample> offsetGetter =
+                sample -> sample.isBehind() ? sample.ownOffsetMillis() : sample.getAgreedOffsetMillis();
         return selectClockMillis(listOffsets(offsetGetter, Long.MIN_VALUE), getMajority());
     }
 
@@ -129,21 +134,42 @@ final class PeerClocks {
         long receivedMillis = source.getArrival().receivedMillis();
         // A liar's clock may be any long.
         long arrivalOffsetMillis = LongMath.saturatedSubtract(source.getClockMillis(), receivedMillis);
-        Long linkedMillis = findLinkedUnitMillis(source.getHeader());
+        long linkedRound = findLinkedRound(source.getHeader());
+        Long linkedMillis = createdMillis.get(linkedRound);
         long maxOffsetMillis = linkedMillis != null
                 ? LongMath.saturatedSubtract(source.getClockMillis(), linkedMillis)
                 : Math.max(arrivalOffsetMillis, sample == null ? Long.MAX_VALUE : sample.maxOffsetMillis());
-        samples[creator] = new Sample(round, arrivalOffsetMillis, ownOffsetMillis, maxOffsetMillis);
+        samples[creator] = new Sample(
+                round,
+                arrivalOffsetMillis,
+                ownOffsetMillis,
+                maxOffsetMillis,
+                linkedMillis != null && isClockBehind(source, linkedRound, linkedMillis));
     }
 
-    /** Returns the creation time of the own unit among header's parents, or null if this process has created none of them. */
-    private @Nullable Long findLinkedUnitMillis(UnitHeader header) {
+    /**
+     * True if unit's clock is further below the own timestamp that it links than the own clock is above. So if that timestamp
+     * is wrongly ahead, a correct clock that seems behind at most doubles its lead.
+     */
+    private boolean isClockBehind(AdmittedUnit unit, long linkedRound, long linkedMillis) {
+        AdmittedUnit linked = graph.findFirstUnit(linkedRound, context.getOwnIndex());
+        if (linked == null || !hasSpaceForClock(unit)) {
+            return false;
+        }
+        long timestampMillis = linked.getHeader().timestampMillis();
+        long ownLeadMillis =
+                Math.max(LongMath.saturatedAdd(ownOffsetMillis, linkedMillis), timestampMillis) - timestampMillis;
+        return unit.getClockMillis() < timestampMillis - ownLeadMillis - MIN_WRONG_LAG_MILLIS;
+    }
+
+    /** Returns the round of the own unit among header's parents, or 0. */
+    private long findLinkedRound(UnitHeader header) {
         return header.strongParentCreators().get(context.getOwnIndex())
-                ? createdMillis.get(header.round() - 1)
+                ? header.round() - 1
                 : header.weakParents().stream()
                         .filter(parent -> parent.creator() == context.getOwnIndex())
+                        .mapToLong(UnitReference::round)
                         .findFirst()
-                        .map(parent -> createdMillis.get(parent.round()))
-                        .orElse(null);
+                        .orElse(0);
     }
 }

@@ -24,7 +24,7 @@ import org.nauset.protocol.unit.UnitReference;
  */
 public final class UnitClock {
     /** How far a timestamp may lead the majority's clocks. */
-    private static final long MAX_LEAD_MILLIS = 1000;
+    static final long MAX_LEAD_MILLIS = 1000;
     /** How far a block's time may trail its envelopes: 1 s, less 50 ms for the difference between correct clocks. */
     private static final long MAX_LAG_MILLIS = 950;
     /**
@@ -119,9 +119,7 @@ public final class UnitClock {
                     previous.getHeader().timestampMillis(),
                     previous.getArrival().receivedMillis());
         }
-        // The continued time may itself lead by MAX_LEAD_MILLIS.
-        long minCorrectMillis = LongMath.saturatedAdd(reachedOffsetMillis, nowMillis - 2 * MAX_LEAD_MILLIS);
-        recordReachedTime(peerClocks.estimateUndisputedMillis(minCorrectMillis), nowMillis);
+        recordReachedTime(peerClocks.estimateUndisputedMillis(), nowMillis);
         // The limit is kept, because a later one is looser after a stall.
         reachedOffsetMillis = Math.min(
                 reachedOffsetMillis,

@@ -358,6 +358,56 @@ class BlockTimeTest {
         assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
     }
 
+    /** By the monotonic clock, the stopped validator's correct clock is then behind. */
+    @Test
+    void suspendBesideAStoppedValidatorLetsNoMinorityMoveBlockTime() {
+        startNewestVersion(4);
+        List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(4000);
+        cluster.stopValidator(2);
+        cluster.runFor(2000);
+        suspendHosts(2, 3000);
+        cluster.runFor(2000);
+
+        long submittedMillis = submitInstruction();
+
+        assertThat(waitForReceiptMillis()).isBetween(submittedMillis - 1000, getTrueMillis() + 1000);
+    }
+
+    /** Block time leads by 10 s, as it can after a drift too, so the correct clock is behind it. */
+    @Test
+    void smallLeadBesideAStoppedValidatorLetsNoMinorityMoveBlockTimeFurther() {
+        startBesideAStoppedValidator(10_000);
+        List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(2000);
+        cluster.getValidator(3).setWallOffsetMillis(0);
+        cluster.runFor(2000);
+
+        submitInstruction();
+
+        assertThat(waitForReceiptMillis()).isLessThanOrEqualTo(getTrueMillis() + 11_000);
+    }
+
+    /** A full unit shows only its timestamp, which may still be that of before the outage. */
+    @Test
+    void unitsWithoutClockFramesLetNoMinorityMoveBlockTimeAfterAnOutage() {
+        cluster = new ScriptedCluster(script -> script.maxUnitEnvelopes = 1);
+        activateNewestVersion();
+        cluster.stopValidator(2);
+        List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(2000);
+        IntStream.range(0, 200).forEach(_ -> submitToValidator(3));
+        for (int suspendIndex = 0; suspendIndex < 10; suspendIndex++) {
+            cluster.runFor(330);
+            suspendHosts(4, 10_000);
+        }
+
+        long blockMillis =
+                cluster.waitForIdenticalBlocks(12).getLast().getHeader().timestampMillis();
+
+        assertThat(blockMillis).isLessThanOrEqualTo(getTrueMillis() + 1000);
+    }
+
     @Test
     void clockThatIsBehindConfirmsNoJumpWhileAllValidatorsAreConnected() {
         startNewestVersion(4);
@@ -575,6 +625,10 @@ class BlockTimeTest {
 
     private void startNewestVersion(int validatorCount) {
         cluster = new ScriptedCluster(script -> script.validatorCount = validatorCount);
+        activateNewestVersion();
+    }
+
+    private void activateNewestVersion() {
         ScriptedChanges changes = new ScriptedChanges(cluster);
         changes.activateVersion(Committee.NEWEST_PROTOCOL_VERSION);
         changes.waitForVoters(cluster.listRunningIndexes().toArray(Integer[]::new));
@@ -648,10 +702,11 @@ class BlockTimeTest {
     }
 
     private void suspendHosts(int hostCount, long suspendedMillis) {
-        IntStream.range(0, hostCount)
-                .forEach(index -> cluster.getValidator(index).changePauseCount(1));
+        List<Integer> indexes =
+                cluster.listRunningIndexes().stream().limit(hostCount).toList();
+        indexes.forEach(index -> cluster.getValidator(index).changePauseCount(1));
         cluster.runFor(suspendedMillis);
-        for (int index = 0; index < hostCount; index++) {
+        for (int index : indexes) {
             cluster.getProcess(index).omitMonotonicTime(suspendedMillis);
             cluster.getValidator(index).changePauseCount(-1);
         }

@@ -8,6 +8,7 @@
 
 **Fix.** Receipt streams bisect the ordinals, from the last one, and deliver the retained receipts. The lookups still run, in case a validator withholds a stream.
 
-**Test.** `SqliteGatewayTest.bisectionFindsEveryRetainedReceipt`.
+**Test.** `SqliteGatewayTest.bisectionFindsEveryRetainedReceipt`. On a busy machine, the tester's script took 16 s for 176 keys, of which the search took 4 s.
+With a frozen validator it took 52 s, of which the search took 24 s, and so still missed the script's limit of 45 s.
 
 **Cost.** One more connection during such a start.

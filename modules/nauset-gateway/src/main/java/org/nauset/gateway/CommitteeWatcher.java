@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -116,7 +117,7 @@ final class CommitteeWatcher implements CommitteeSource {
                             .requestStatus(CONFIRMATION_TIMEOUT)
                             .thenRun(() -> answeringIndexes.add(connection.getValidatorIndex())),
                     "no validator answered");
-        } catch (ClientException error) {
+        } catch (ClientException | RejectedExecutionException error) {
             LOGGER.debug("Confirming the epoch failed: {}", error.getMessage());
         }
         Committee committee = getCommittee();
@@ -145,7 +146,7 @@ final class CommitteeWatcher implements CommitteeSource {
                     connection -> connection.requestStatus(QUERY_TIMEOUT), QUERY_TIMEOUT, "no validator answered");
             isClusterNew = status.getProtocolVersion() > 0 && status.getCertifiedHeight() < NEW_CLUSTER_HEIGHT;
             return true;
-        } catch (ClientException error) {
+        } catch (ClientException | RejectedExecutionException error) {
             LOGGER.debug("Fetching the epochs failed: {}", error.getMessage());
             return false;
         }

@@ -106,7 +106,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                     phase == Phase.ACTIVE ? MIN_STEP_RECEIPT_COUNT + 2 * requests.size() : RECOVERY_STEP_RECEIPT_COUNT;
             recordReceipts(takeReceipts(maxCount, history), history);
             cancelUnorderableKeys();
-            if (fence.abandonLateMarker()) {
+            // An outage, or a stream that waits at a pruned receipt, is no reason to abandon the marker.
+            if (link.isAtGapLimit() && counters.nextOrdinal >= history.nextOrdinal() && fence.abandonLateMarker()) {
                 pacer.assumeGapLimit();
             }
             // An instruction is signed only after its tag's receipt, on which no other instance acts after the

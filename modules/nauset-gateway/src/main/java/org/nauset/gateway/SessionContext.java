@@ -31,7 +31,7 @@ record SessionContext(
      * @param minReservedCount an instance may always sign this many numbers from its lowest open one
      * @param discoveryTimeout bounds one attempt to find the end of the key's history
      * @param journalTimeout an instance whose database has not answered for this long refuses requests
-     * @param markerTimeout after this, a fence with a tag is signed without waiting for its marker
+     * @param markerTimeout after this, a fence with a tag is signed without waiting for a refused marker
      * @param runTimeout see {@link RunPacer}
      * @param markerOffsets draws the marker of a fence without a tag
      */

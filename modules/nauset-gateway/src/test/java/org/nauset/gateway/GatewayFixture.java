@@ -50,7 +50,6 @@ abstract class GatewayFixture {
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration discoveryTimeout = FakeCluster.TIMEOUT;
     Duration journalTimeout = FakeCluster.TIMEOUT;
-    Duration markerTimeout = FakeCluster.TIMEOUT;
     Duration runTimeout = SessionContext.Limits.DEFAULTS.runTimeout();
     List<Integer> markerOffsets = List.of(0);
     private final List<DurableGateway> gateways = new ArrayList<>();
@@ -155,7 +154,7 @@ abstract class GatewayFixture {
                         MIN_RESERVED_COUNT,
                         discoveryTimeout,
                         journalTimeout,
-                        markerTimeout,
+                        /* markerTimeout= */ Duration.ZERO,
                         runTimeout,
                         () -> offsets));
     }

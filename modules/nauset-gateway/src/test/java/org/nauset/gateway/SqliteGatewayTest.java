@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -348,7 +347,6 @@ class SqliteGatewayTest extends DurableGatewayContract {
     void startAtTheGapLimitNeedsProtocolVersion3(int protocolVersion) throws Exception {
         committees.protocolVersion = protocolVersion;
         cluster.getLedger().isAtGapLimit = true;
-        markerTimeout = Duration.ZERO;
         DurableGateway gateway = openFencingGateway("a");
         if (protocolVersion < Committee.TAG_PROTOCOL_VERSION) {
             FakeCluster.waitUntil(() -> gateway.getStatus().detail().contains("limit of sequence gaps"));

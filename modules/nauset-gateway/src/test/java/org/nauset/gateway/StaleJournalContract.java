@@ -688,13 +688,10 @@ abstract class StaleJournalContract extends GatewayFixture {
         setBehavior(Behavior.CENSOR);
         submitKeys(first, 0, MAX_KEY_COUNT);
         closeConnections(first);
+        interruptFence("a");
         if (isMarkerAbandoned) {
-            markerTimeout = Duration.ZERO;
+            executeSql("a", "UPDATE nauset_gateway SET deferred_end_sequence = 0");
         }
-        DurableGateway interrupted = openFencingGateway("a");
-        // The step of this request abandons a late marker.
-        waitForResult(interrupted.find("k0"));
-        endCensorship(interrupted);
         DurableGateway second = openActiveGateway("replica");
         payKeys(second, MAX_KEY_COUNT - 1, 1);
         second.close();

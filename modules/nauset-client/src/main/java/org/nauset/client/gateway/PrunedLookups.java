@@ -1,7 +1,10 @@
 package org.nauset.client.gateway;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +47,12 @@ final class PrunedLookups {
     /** The validators that have answered PRUNED since startMillis. */
     private final BitSet reportingValidators = new BitSet();
 
+    // By validator index, when it last sent a receipt, and when it first failed after its last receipt or answer.
+    private final Map<Integer, Long> deliveryMillis = new HashMap<>();
+    private final Map<Integer, Long> outageStartMillis = new HashMap<>();
+    /** By sequence number and validator index. */
+    private final Table<Long, Integer, Long> firstFailureMillis = HashBasedTable.create();
+
     private long startMillis;
 
     PrunedLookups(
@@ -63,7 +72,31 @@ final class PrunedLookups {
         reportingValidators.set(validatorIndex);
     }
 
+    /** The validator has sent a receipt. */
+    void recordDelivery(int validatorIndex) {
+        deliveryMillis.put(validatorIndex, ports.getMillis());
+        outageStartMillis.remove(validatorIndex);
+    }
+
+    /**
+     * Returns whether error counts towards PRUNED. A slow validator gets a number long after the quorum has answered, so it has
+     * ANSWER_TIMEOUT_MILLIS from its own first failure, and from its last receipt.
+     */
+    boolean recordError(int validatorIndex, long sequence, ClientException error) {
+        if (isAnswer(error)) {
+            outageStartMillis.remove(validatorIndex);
+            return true;
+        }
+        long nowMillis = ports.getMillis();
+        long failureMillis = Math.min(
+                outageStartMillis.computeIfAbsent(validatorIndex, index -> nowMillis),
+                firstFailureMillis.row(sequence).computeIfAbsent(validatorIndex, index -> nowMillis));
+        return nowMillis - Math.max(failureMillis, deliveryMillis.getOrDefault(validatorIndex, failureMillis))
+                >= ErrorTally.ANSWER_TIMEOUT_MILLIS;
+    }
+
     void removeSequence(long sequence) {
+        firstFailureMillis.row(sequence).clear();
         if (errorsBySequence.remove(sequence) != null && errorsBySequence.isEmpty()) {
             close();
         }
@@ -90,6 +123,11 @@ final class PrunedLookups {
         sourcesByIndex.clear();
         errorsBySequence.clear();
         reportingValidators.clear();
+        outageStartMillis.clear();
+    }
+
+    private static boolean isAnswer(ClientException error) {
+        return error.getCode() == ErrorCode.PRUNED || error.getCode() == ErrorCode.NOT_FOUND;
     }
 
     private boolean hasHonestReport() {
@@ -137,14 +175,11 @@ final class PrunedLookups {
         private long nextPassMillis;
         /** When the validator last sent a receipt, PRUNED or NOT_FOUND. */
         private long answerMillis;
-        /** Until then its failures do not count, because it has recently sent a receipt. */
-        private long deliveryEndMillis;
 
         Source(int validatorIndex, long nowMillis) {
             this.validatorIndex = validatorIndex;
             nextPassMillis = nowMillis;
             answerMillis = nowMillis;
-            deliveryEndMillis = nowMillis;
         }
 
         boolean isSilent(long nowMillis) {
@@ -198,20 +233,18 @@ final class PrunedLookups {
 
         private void handleReceipt(Receipt receipt) {
             answerMillis = ports.getMillis();
-            deliveryEndMillis = answerMillis + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            recordDelivery(validatorIndex);
             receiptHandler.accept(receipt);
             endLookup();
         }
 
         private void handleError(long sequence, ClientException error) {
             long nowMillis = ports.getMillis();
-            boolean isAnswer = error.getCode() == ErrorCode.PRUNED || error.getCode() == ErrorCode.NOT_FOUND;
+            boolean isAnswer = isAnswer(error);
             if (isAnswer) {
                 answerMillis = nowMillis;
             }
-            if (isAnswer || nowMillis >= deliveryEndMillis) {
-                errorHandler.handleError(validatorIndex, sequence, error);
-            }
+            errorHandler.handleError(validatorIndex, sequence, error);
             if (openCount == 1 && isSilent(nowMillis) && nowMillis - roundStartMillis >= ROUND_TIMEOUT_MILLIS) {
                 // A frozen validator would otherwise take a timeout for each round.
                 while (!queuedSequences.isEmpty()) {

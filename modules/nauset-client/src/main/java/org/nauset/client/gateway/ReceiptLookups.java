@@ -255,7 +255,10 @@ final class ReceiptLookups implements GatewayConnection.Listener {
             queuedSequences.remove(sequence);
             connection.requestReceipt(
                     sequence,
-                    receipt -> endLookup(() -> handleReceipt(receipt)),
+                    receipt -> endLookup(() -> {
+                        prunedLookups.recordDelivery(validatorIndex);
+                        handleReceipt(receipt);
+                    }),
                     error -> endLookup(() -> recordError(sequence, error)));
         }
         return hedgeMillis;
@@ -306,7 +309,7 @@ final class ReceiptLookups implements GatewayConnection.Listener {
     private boolean tryDecidePruned(int answeringIndex, long sequence, ClientException error) {
         Evidence evidence = lookups.get(sequence);
         ErrorTally errors = evidence == null ? null : evidence.errors;
-        if (errors == null) {
+        if (errors == null || !prunedLookups.recordError(answeringIndex, sequence, error)) {
             return false;
         }
         errors.addError(answeringIndex, error);

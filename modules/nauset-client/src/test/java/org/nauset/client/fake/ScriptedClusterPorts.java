@@ -33,6 +33,10 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         DENYING,
         /** Denies each receipt just before the timeout of its lookup. */
         SLOW_DENYING,
+        /** Takes 1 s for each lookup. */
+        SLOW_LOOKUPS,
+        /** Denies the receipts of even numbers, and fails the other lookups. */
+        FAILING_ODD_LOOKUPS,
         /** Reports 1,000 further entries, and denies every receipt. */
         EXAGGERATING,
         /** Has none of the entries. */
@@ -235,7 +239,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                 long sequence, Consumer<Receipt> receiptHandler, Consumer<ClientException> errorHandler) {
             Optional<Receipt> receipt = findReceipt(sequence);
             Fault fault = getFault();
-            ErrorCode code = fault == Fault.STALE
+            ErrorCode code = fault == Fault.STALE || (fault == Fault.FAILING_ODD_LOOKUPS && sequence % 2 == 1)
                     ? ErrorCode.UNAVAILABLE
                     : fault == Fault.PRUNED && receipt.isPresent() ? ErrorCode.PRUNED : ErrorCode.NOT_FOUND;
             if (hasLookupDelays && fault == Fault.FROZEN) {
@@ -246,10 +250,12 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                 });
             }
             scheduleReply(
-                    hasLookupDelays && code == ErrorCode.PRUNED
-                            ? PRUNED_DELAY_MILLIS
-                            : fault == Fault.SLOW_DENYING ? LOOKUP_TIMEOUT_MILLIS - 100 : 1,
-                    () -> receipt.filter(found -> fault == Fault.NONE)
+                    switch (fault) {
+                        case SLOW_LOOKUPS -> 1000;
+                        case SLOW_DENYING -> LOOKUP_TIMEOUT_MILLIS - 100;
+                        default -> hasLookupDelays && code == ErrorCode.PRUNED ? PRUNED_DELAY_MILLIS : 1;
+                    },
+                    () -> receipt.filter(found -> fault == Fault.NONE || fault == Fault.SLOW_LOOKUPS)
                             .ifPresentOrElse(
                                     receiptHandler, () -> errorHandler.accept(new ClientException(code, "test"))),
                     errorHandler);

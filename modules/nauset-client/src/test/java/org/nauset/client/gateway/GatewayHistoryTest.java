@@ -197,7 +197,14 @@ class GatewayHistoryTest {
 
     /** One validator answers 32 such lookups per second, and one that denies them slowly 3. */
     @ParameterizedTest
-    @CsvSource({"PRUNED, 90", "DOWN, 150", "FROZEN, 150", "EXAGGERATING, 150", "SLOW_DENYING, 750"})
+    @CsvSource({
+        "PRUNED, 90",
+        "DOWN, 150",
+        "FROZEN, 150",
+        "EXAGGERATING, 150",
+        "FAILING_ODD_LOOKUPS, 150",
+        "SLOW_DENYING, 750"
+    })
     void reportsThousandsOfPrunedRepeats(Fault fault, long timeoutSeconds) {
         ports.setFault(Fault.PRUNED, 0, 16);
         ports.setFault(fault, 1, 6);
@@ -220,6 +227,21 @@ class GatewayHistoryTest {
         ports.runUntil(90_000);
 
         assertPruned(gateway.getResumedSubmissions());
+    }
+
+    /** The others have answered PRUNED long before the archive gets the numbers that fail. */
+    @Test
+    void findsRepeatsInASlowArchiveThatRestarts() {
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(Fault.SLOW_LOOKUPS, 1, 2);
+        List<Submission> submissions = repeatPayments(1000);
+        ports.runUntil(40_000);
+
+        ports.setFault(Fault.DOWN, 1, 2);
+        ports.runUntil(48_000);
+        ports.setFault(Fault.SLOW_LOOKUPS, 1, 2);
+
+        assertThat(runForStatuses(submissions)).containsOnly(Status.FINAL);
     }
 
     @Test

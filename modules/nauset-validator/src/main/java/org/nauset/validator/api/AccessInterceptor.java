@@ -121,7 +121,7 @@ final class AccessInterceptor implements ServerInterceptor {
         if (connection == null) {
             throw new RefusalException(ErrorCode.UNAVAILABLE, "the connection has closed");
         }
-        connection.recordCall();
+        connection.recordCall(BufferBudget.chargesResponses(call.getMethodDescriptor()));
         RefusalException.throwIfPresent(connection.findBadSignatureError());
         boolean isEpochQuery = call.getMethodDescriptor()
                 .getFullMethodName()

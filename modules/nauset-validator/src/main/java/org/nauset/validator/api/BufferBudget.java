@@ -48,8 +48,7 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
         Allocation allocation =
                 resources.tryAllocate(ResourceKind.BUFFERED_BYTES, session.account(), 0, session.connection());
         buffers.attachCall(Objects.requireNonNull(allocation), !method.getType().clientSendsOneMessage());
-        if (method.getFullMethodName().equals(NausetGrpc.getReadEntriesMethod().getFullMethodName())) {
-            // The limit on entry streams bounds their responses.
+        if (!chargesResponses(method)) {
             return next.startCall(call, headers);
         }
         ServerCall<RequestT, ResponseT> countingCall = new SimpleForwardingServerCall<>(call) {
@@ -66,6 +65,12 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
                 super.onReady();
             }
         };
+    }
+
+    /** The limit on entry streams bounds their responses. */
+    static boolean chargesResponses(MethodDescriptor<?, ?> method) {
+        return !method.getFullMethodName()
+                .equals(NausetGrpc.getReadEntriesMethod().getFullMethodName());
     }
 
     /**

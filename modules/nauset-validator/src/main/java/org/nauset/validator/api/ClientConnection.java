@@ -207,8 +207,8 @@ final class ClientConnection {
     }
 
     /** Must be called while gRPC starts the call. */
-    void recordCall() {
-        streamMeter.recordCall();
+    void recordCall(boolean chargesResponses) {
+        streamMeter.recordCall(chargesResponses);
         long nowNanos = System.nanoTime();
         if (!callRate.tryConsume(1, nowNanos)) {
             throttleEndNanos = nowNanos + THROTTLE_DURATION_NANOS;
@@ -297,7 +297,7 @@ final class ClientConnection {
             List<ChannelHandler> handlers = List.of(
                     new FrameCopier(),
                     new BacklogMeter(new BufferCharge(this::allocateBuffers)),
-                    streamMeter.createInstaller(),
+                    streamMeter.createHandler(),
                     new MemoryErrorReporter(executors.getFailureHandler()));
             handlers.reversed().forEach(handler -> channel.pipeline().addAfter(tlsContext.name(), null, handler));
         }

@@ -109,15 +109,36 @@ final class RetainedBufferTest {
                 "application/grpc", (100L - StreamMeter.FREE_ENDED_CALL_COUNT) * StreamMeter.ENDED_CALL_BYTES);
     }
 
+    /** gRPC reports a call as ready until it has 32 KiB of unsent responses. */
+    @Test
+    void chargesASmallResponseUntilTheWindowOpens() throws Exception {
+        try (SSLSocket socket = openSocket()) {
+            OutputStream output = socket.getOutputStream();
+            sendZeroWindowPreface(output);
+            output.write(encodeHeaders(
+                    STREAM_ID, createHeaders(NausetGrpc.getGetStatusMethod().getFullMethodName())));
+            output.write(encodeFrame(Http2FrameTypes.DATA, END_STREAM_FLAG, STREAM_ID, new byte[5]));
+            ApiFixture.waitUntil(() -> fixture.getBufferedBytes(0) >= StreamMeter.BLOCKED_STREAM_BYTES);
+
+            byte[] increment = ByteBuffer.allocate(4).putInt(1 << 16).array();
+            output.write(encodeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, STREAM_ID, increment));
+            ApiFixture.waitUntil(() -> fixture.getBufferedBytes(0) == 0);
+        }
+    }
+
+    private static void sendZeroWindowPreface(OutputStream output) throws IOException {
+        output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+        byte[] zeroWindow = ByteBuffer.allocate(6)
+                .putChar(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
+                .array();
+        output.write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, zeroWindow));
+    }
+
     /** Opens 100 streams without a token. */
     private void assertOutsiderCharge(String contentType, long minChargeBytes) throws Exception {
         try (SSLSocket socket = openSocket()) {
             OutputStream output = socket.getOutputStream();
-            output.write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
-            byte[] zeroWindow = ByteBuffer.allocate(6)
-                    .putChar(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
-                    .array();
-            output.write(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, zeroWindow));
+            sendZeroWindowPreface(output);
             for (int streamId = 1; streamId < 200; streamId += 2) {
                 Http2Headers headers =
                         createHeaders(NausetGrpc.getSubmitMethod().getFullMethodName());

@@ -138,6 +138,14 @@ class SqliteGatewayTest extends DurableGatewayContract {
                 .filteredOn(instance -> waitForResult(
                         instance.submit("k0", createPayload(0)).handle((submission, failure) -> failure == null)))
                 .hasSizeLessThan(2);
+
+        // Each may have seen the other's fence, so that neither accepts keys without the operator.
+        first.close();
+        endCensorship(instances.get(1));
+        DurableGateway survivor = openActiveGateway("a");
+        executeSql("a", ACCEPT_UNKNOWN_KEYS_SQL);
+        waitForResult(submitUntilAccepted(survivor, 0).outcome());
+        assertOrderedOnce(1);
     }
 
     @ParameterizedTest
@@ -323,6 +331,46 @@ class SqliteGatewayTest extends DurableGatewayContract {
         pruneHistory();
 
         payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a gap, the fence is signed before its marker is final",
+            withExceptions = CompletionException.class)
+    void journalThatWasKilledAtTheGapLimitAcceptsNewKeysAfterPruning() throws Exception {
+        cluster.getLedger().isAtGapLimit = true;
+        cluster.getLedger().delayedSequences = sequence -> sequence == 1;
+        DurableGateway gateway = openFencingGateway("a");
+        waitForEntry(0);
+        closeConnections(gateway);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        orderCancellation(1);
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a fence that exceeds the sequence window has no marker",
+            withExceptions = ClientException.class)
+    void journalThatWasKilledDuringALongFenceKeepsItsPendingKeysAfterPruning() throws Exception {
+        committees.sequenceWindow = 256;
+        DurableGateway first = openActiveGateway("a");
+        long firstSequence = cluster.getLedger().getEntries().size();
+        cluster.getLedger().delayedSequences = sequence -> sequence == firstSequence;
+        submitKeys(first, 0, 1);
+        first.close();
+        executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
+        setBehavior(Behavior.WITHHOLD);
+        DurableGateway second = openFencingGateway("a");
+        waitForEntry(firstSequence + 2);
+        endCensorship(second);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        waitForEntry(firstSequence);
+        pruneHistory();
+
+        assertThat(waitForOutcome(openActiveGateway("a").find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
     }
 
     @ParameterizedTest

@@ -44,8 +44,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     /** Its reference is the key "k0" too. */
     private static final Bytes OTHER_PAYLOAD = Bytes.wrap("k0 = 2".getBytes(StandardCharsets.US_ASCII));
     /** The documented command. */
-    private static final String ACCEPT_UNKNOWN_KEYS_SQL =
-            "UPDATE nauset_gateway SET unattributed_millis = 0, generation = 0";
+    static final String ACCEPT_UNKNOWN_KEYS_SQL = "UPDATE nauset_gateway SET unattributed_millis = 0, generation = 0";
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, MAX_KEY_COUNT / 2})

@@ -138,6 +138,7 @@ public final class FetchServer {
                 reply.sendUnit(unit);
             }
         }
+        reply.recordRequestsIfFull();
         // Holdings do not show which variant of a fork the peer has. These come last, because it may have them all.
         List.copyOf(reply.sentUnits).stream()
                 .flatMap(unit -> unit.getHeader().listParents(unit.getStrongParentDigests()).stream())
@@ -239,6 +240,19 @@ public final class FetchServer {
             }
             ports.network().send(peer, new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit)));
             sentBytes += unit.getPayloadBytes() + UNIT_COST_BYTES;
+        }
+
+        /**
+         * Counts all sent units as named if they have exhausted budgetBytes. Otherwise uncertified ancestors that peer refuses
+         * could displace the named parent from every reply, and no request would demand their alert.
+         */
+        void recordRequestsIfFull() {
+            if (sentBytes >= budgetBytes) {
+                // sendUnit has already counted the named ones.
+                sentUnits.stream()
+                        .map(AdmittedUnit::getReference)
+                        .forEach(unit -> alertSender.recordRequest(peer, unit, () -> !isNamed.test(unit)));
+            }
         }
     }
 }

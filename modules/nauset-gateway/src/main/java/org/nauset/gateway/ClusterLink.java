@@ -1,8 +1,5 @@
 package org.nauset.gateway;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +53,7 @@ final class ClusterLink implements AutoCloseable {
     private final long inheritedFenceEndSequence;
     private final long fenceStartSequence;
     /** The numbers of the receipts that the session has taken. Cancelling one would only cause a lookup. */
-    private final RangeSet<Long> receivedSequences = TreeRangeSet.create();
+    private final SequenceRuns receivedSequences = new SequenceRuns();
     /** A number leaves with its receipt, whether the receipt stream or a lookup delivers that. */
     private final Set<Long> openFenceSequences = ConcurrentHashMap.newKeySet();
 
@@ -90,7 +87,7 @@ final class ClusterLink implements AutoCloseable {
         for (Receipt receipt : taken) {
             EntryLeaf leaf = receipt.leaf();
             if (!leaf.kind().isRegistration()) {
-                receivedSequences.add(Range.closedOpen(leaf.sequence(), leaf.sequence() + 1));
+                receivedSequences.addSequence(leaf.sequence());
                 openFenceSequences.remove(leaf.sequence());
             }
         }
@@ -267,7 +264,7 @@ final class ClusterLink implements AutoCloseable {
     }
 
     private void cancelFenceSequence(Gateway opened, long sequence, Bytes tag) {
-        if (!receivedSequences.contains(sequence)) {
+        if (!receivedSequences.containsSequence(sequence)) {
             watchFence(opened.cancel(sequence, tag));
         }
     }

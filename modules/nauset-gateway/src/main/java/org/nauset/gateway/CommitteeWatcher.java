@@ -1,6 +1,5 @@
 package org.nauset.gateway;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -9,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -105,7 +105,10 @@ final class CommitteeWatcher implements CommitteeSource {
         } finally {
             confirmation.complete(false);
         }
-        Uninterruptibles.sleepUninterruptibly(MIN_CONFIRMATION_INTERVAL);
+        // Unlike a sleep, join ignores an interrupt and keeps its flag.
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, MIN_CONFIRMATION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** One validator may be cut off from a change, or deny it. A quorum includes an honest one that took part. */

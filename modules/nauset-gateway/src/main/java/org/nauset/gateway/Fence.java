@@ -1,6 +1,5 @@
 package org.nauset.gateway;
 
-import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.UUID;
@@ -212,7 +211,7 @@ final class Fence {
     }
 
     private Stream<String> streamTagSubjects() {
-        return Splitter.on(' ').omitEmptyStrings().splitToStream(counters.fenceTagSubjects);
+        return Stream.of(counters.fenceTagSubjects.split(" ", -1)).filter(subject -> !subject.isEmpty());
     }
 
     /** Whether the entry may be any fence's, below its last number. */

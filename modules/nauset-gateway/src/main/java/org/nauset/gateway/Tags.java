@@ -1,7 +1,7 @@
 package org.nauset.gateway;
 
-import com.google.common.collect.ImmutableList;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
@@ -39,7 +39,7 @@ final class Tags {
     }
 
     /** By descending offset. */
-    static final ImmutableList<Kind> KEY_KINDS = ImmutableList.of(
+    static final List<Kind> KEY_KINDS = List.of(
             Kind.KEY_IN_RUN_OF_256, Kind.KEY_IN_RUN_OF_64, Kind.KEY_IN_RUN_OF_16, Kind.KEY_IN_RUN_OF_4, Kind.KEY);
 
     private static final Digest EMPTY_DIGEST = EntryLeaf.computePayloadDigest(Bytes.EMPTY);

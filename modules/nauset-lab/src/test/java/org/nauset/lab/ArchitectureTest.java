@@ -31,6 +31,18 @@ class ArchitectureTest {
             .importPackages("org.nauset");
     private static final String CONSENSUS = "org.nauset.consensus..";
 
+    /** The released client jar relocates these libraries, and an application may bring other versions of them. */
+    @Test
+    void durableGatewayUsesNoRelocatedLibrary() {
+        noClasses()
+                .that()
+                .resideInAPackage("org.nauset.gateway..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("com.google.common..", "com.google.protobuf..", "io.grpc..", "io.netty..")
+                .check(CLASSES);
+    }
+
     @Test
     void modulesDependOnlyDownward() {
         layeredArchitecture()

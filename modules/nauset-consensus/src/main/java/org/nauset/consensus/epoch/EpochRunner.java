@@ -322,11 +322,12 @@ public final class EpochRunner {
         try {
             startSession(prepareEpoch(cluster), null);
         } catch (SecretStoreException exception) {
+            // A downloaded snapshot may be above the epoch's start.
+            Snapshot snapshot = ports.store().getArchive().readNewestSnapshot();
             startSession(new EpochSession.PreparedEpoch(cluster, null), null);
             // A second core could not replay blocks that the shared ledger has applied. None is stored before the
             // record.
-            if (getSession().core.getChain().getCertifiedHeight()
-                    > cluster.getEpoch().startHeight()) {
+            if (getSession().core.getChain().getCertifiedHeight() > (snapshot == null ? 0 : snapshot.getHeight())) {
                 throw exception;
             }
             reportKeyDirectoryFailure(exception);

@@ -372,6 +372,30 @@ class EpochBoundaryTest {
                 .isFalse();
     }
 
+    @Test
+    void validatorStartsFromASnapshotOfAnEpochThatItCouldNotRecord() {
+        startCluster(script -> script.snapshotInterval = 10);
+        cluster.stopValidator(3);
+        changes.activateVersion2();
+        cluster.waitForHeight(cluster.getStatus(0).certifiedHeight() + 400);
+        SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
+        cluster.simulation.setChangeStepListener(
+                () -> store.setReadOnly(store.listNames().contains("proof-1")));
+        cluster.startValidator(3);
+        cluster.runFor(10_000);
+        cluster.stopValidator(3);
+
+        cluster.startValidator(3);
+        cluster.runFor(2000);
+        assertThat(cluster.getStatus(3).certifiedHeight()).isGreaterThan(300);
+        assertThat(cluster.getProcess(3).getEpochStatus().isKeyDirectoryUnwritable())
+                .isTrue();
+
+        cluster.simulation.setChangeStepListener(() -> {});
+        store.setReadOnly(false);
+        changes.waitForVoters(3);
+    }
+
     /** Only three validators can deal, and no unit of the third is ever ordered. */
     @Test
     void recordOfADealerWhoseUnitsAreAlwaysLateIsOrdered() {

@@ -31,3 +31,16 @@ By reading, each run of keys between its tags and its instructions is a gap, of 
 tags are skipped and resent. A gateway that is revoked under load leaves its gaps for ever.
 
 All benchmark runs ended, also two whose vCPUs waited over 750 s for their host. So the [run that did not end](durable-gateway.md#the-connection-limit) was not reproduced.
+
+### With runs of tags
+
+Alternately with `cbb17fb`, 15 s per load. Each commit ran its own load generator, and only the later one repeats requests.
+
+| Commit, journal | Added p50 at 4,000/s (ms) | p99 at 10,000/s (ms) |
+|---|---|---|
+| `cbb17fb`, SQLite | 2 to 4 | 243 to 284 (six runs) |
+| `cbb17fb`, PostgreSQL | 3 to 5 | 244 to 355 |
+| `34a88660`, SQLite | Not recorded | 491, 580, 601 |
+
+The whole benchmark used 22% more CPU time at `34a88660`. [The manual](../docs/performance.md#http-gateway-and-export) has the runs of `ea1af7fc`. In its failed
+run only the end of the output was kept, so the cause is unknown.

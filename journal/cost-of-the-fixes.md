@@ -13,6 +13,15 @@ between the commits is within the range of `cbb17fb`.
 The workloads differ: at `4b18384` the lab's gateways supplied their own sequence numbers, so these runs omit the quorum check of a gateway's
 first `submit(payload)`.
 
+A second series includes that check:
+
+| Commit | p50 of each run (ms) | p99 (ms) | Cores per validator | Refused |
+|---|---|---|---|---|
+| `cbb17fb` | 329, 300, 280 | 1,670, 958, 383 | 0.93, 0.86, 0.74 | 328, 651, 0 |
+| `49435e38` | 298, 282, 285 | 447, 373, 391 | 0.95, 0.76, 0.77 | 0, 0, 0 |
+
+No run had a violation, and the medians of `49435e38` are within the range of `cbb17fb`. The first runs waited 267 s and 117 s for the host's processors.
+
 ## The HTTP gateway
 
 [A tag for every key](bug-lost-key-other-payload.md) has the largest cost. `checks/gateway/benchmark.py` on the same kind of machine, three runs each:
@@ -23,7 +32,7 @@ first `submit(payload)`.
 | `0f80a372` with four reserved numbers per key, SQLite, 15 s | 253 to 267 | 511 to 593 | p50 of 0.9 to 2.0 s; 1, 4 and 16,749 of 150,000 requests failed |
 | The same, PostgreSQL | 253 to 509 | 513 to 838 | p50 of 3.5 to 4.8 s; 44,201 to 74,304 failed |
 
-So the 3 s promise no longer holds for one service at 10,000/s. The load generator now repeats a request after 202, 429 and 503, but not after a
+So the 3 s promise did not hold there for one service at 10,000/s. The load generator now repeats a request after 202, 429 and 503, but not after a
 lost connection. Tags and instructions alternate, so each is an envelope with a signature of its own; the bottleneck was not profiled. Runs of
 tags followed by runs of instructions [restore the batching](bug-gap-limit-serializes-keys.md).
 

@@ -405,6 +405,19 @@ class SqliteGatewayTest extends DurableGatewayContract {
         payKeys(gateway, 0, 1);
     }
 
+    @Test
+    @ExpectedToFail(value = "an untagged marker needs gaps", withExceptions = AssertionError.class)
+    void startsAtTheGapLimitBeforeProtocolVersion3() throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        cluster.getLedger().isAtGapLimit = true;
+        DurableGateway gateway = openFencingGateway("a");
+
+        FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE
+                || gateway.getStatus().detail().contains("limit of sequence gaps"));
+
+        assertThat(gateway.getStatus().phase()).isEqualTo(DurableStatus.Phase.ACTIVE);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void instanceThatIsCutOffWhileItsEntriesArePrunedResumes(boolean isActive) throws Exception {

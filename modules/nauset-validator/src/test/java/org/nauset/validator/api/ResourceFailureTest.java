@@ -17,6 +17,8 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
@@ -63,14 +65,16 @@ final class ResourceFailureTest {
         assertOnlyOtherMemberRemains(otherStub);
     }
 
-    @Test
-    void closesAConnectionWhoseUnreadReceiptsExceedTheBudget() throws Exception {
+    /** With 24 streams, their fixed charges alone stay within the budget. */
+    @ParameterizedTest
+    @ValueSource(ints = {24, 32})
+    void closesAConnectionWhoseUnreadReceiptsExceedTheBudget(int streamCount) throws Exception {
         NausetStub otherStub = connectOtherMember();
         NausetStub stub = fixture.connectAs(getGateway(0));
         var streams = Stream.generate(() -> startCall(stub::watchReceipts, WatchReceiptsRequest.getDefaultInstance()))
-                .limit(32)
+                .limit(streamCount)
                 .toList();
-        waitUntil(() -> fixture.server.getReceiptStreamCount() == 32);
+        waitUntil(() -> fixture.server.getReceiptStreamCount() == streamCount);
 
         fixture.appendBlock(4096, getGateway(0));
 

@@ -195,7 +195,7 @@ class ClientCheck:
     def read_order(self, validator_indexes):
         """Returns the leaves up to a last instruction, which these validators must print alike."""
         last_receipt = json.loads(
-            run_checked("submit", "--config", self.directory / "gateways/0.toml", input_text="last")
+            run_checked("submit", "--config", self.directory / "gateways/0.toml", input_text="last\n")
         )
         self.receipts.append(last_receipt)
         arguments = [

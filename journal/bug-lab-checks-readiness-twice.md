@@ -8,6 +8,6 @@
 
 **Fix.** It probes again only after a timeout, to name the validator.
 
-**Test.** None: it needs a probe that times out between two others. The fault checks of a run are unchanged.
+**Test.** `LocalRunTest.acceptsAClusterThatWasReadyOnce`, which fails with the second probe. The fault checks of a run are unchanged.
 
 **Cost.** None.

@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
@@ -97,18 +99,35 @@ final class LocalRun implements AutoCloseable {
         for (int validatorIndex = 0; validatorIndex < scenario.countAllValidators(); validatorIndex++) {
             startValidator(validatorIndex, jvmOptions);
         }
-        List<ValidatorSupervisor> initialSupervisors = supervisors.subList(0, scenario.validatorCount());
-        boolean hasTimedOut = !ValidatorProcesses.waitUntil(
-                () -> hasValidatorFailed() || initialSupervisors.stream().allMatch(LocalRun::isReady), START_TIMEOUT);
-        for (ValidatorSupervisor supervisor : initialSupervisors) {
-            if (hasValidatorFailed() ? supervisor.hasFailed() : hasTimedOut && !isReady(supervisor)) {
-                throw new CommandException("validator=%s did not become ready; see %s"
-                        .formatted(
-                                supervisor.getSetup().validatorIndex(),
-                                supervisor.getSetup().getLogFile()));
-            }
+        Optional<ValidatorSupervisor> unreadySupervisor = waitUntilReady(
+                supervisors,
+                scenario.validatorCount(),
+                LocalRun::isReady,
+                ValidatorSupervisor::hasFailed,
+                START_TIMEOUT);
+        if (unreadySupervisor.isPresent()) {
+            var setup = unreadySupervisor.get().getSetup();
+            throw new CommandException(
+                    "validator=%s did not become ready; see %s".formatted(setup.validatorIndex(), setup.getLogFile()));
         }
         supervisors.forEach(supervisor -> collectors.add(new ResultCollector(supervisor, cluster, recordStride)));
+    }
+
+    /** Returns a validator that has failed, or one of the first initialCount that is not ready after the timeout. */
+    static <T> Optional<T> waitUntilReady(
+            List<T> validators, int initialCount, Predicate<T> isReady, Predicate<T> hasFailed, Duration timeout)
+            throws InterruptedException {
+        List<T> initialValidators = validators.subList(0, initialCount);
+        boolean hasTimedOut = !ValidatorProcesses.waitUntil(
+                () -> validators.stream().anyMatch(hasFailed)
+                        || initialValidators.stream().allMatch(isReady),
+                timeout);
+        return validators.stream()
+                .filter(hasFailed)
+                .findFirst()
+                .or(() -> hasTimedOut
+                        ? initialValidators.stream().filter(isReady.negate()).findFirst()
+                        : Optional.empty());
     }
 
     /** Returns when every load shard has drained. */
@@ -152,10 +171,6 @@ final class LocalRun implements AutoCloseable {
         supervisors.parallelStream().forEach(ValidatorSupervisor::close);
         emulators.closeInputs();
         ValidatorProcesses.waitUntil(emulators::haveAllExited, EMULATOR_EXIT_TIMEOUT);
-    }
-
-    private boolean hasValidatorFailed() {
-        return supervisors.stream().anyMatch(ValidatorSupervisor::hasFailed);
     }
 
     /** Idempotent, and safe to call from a shutdown hook while another thread starts the cluster. */

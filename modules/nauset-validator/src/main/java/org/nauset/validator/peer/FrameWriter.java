@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -20,6 +21,7 @@ final class FrameWriter {
     private final Channel channel;
     private final SendQueue queue;
     private final PeerStatistics statistics;
+    private final BooleanSupplier isConnectionOpen;
     private final List<Bytes> chunkSlices = new ArrayList<>();
     /** The unwritten end of a frame that did not fit the previous chunk. */
     private Bytes remainder = Bytes.EMPTY;
@@ -28,10 +30,12 @@ final class FrameWriter {
     private boolean isInWriteLoop;
     private boolean hasWrittenSinceTick;
 
-    FrameWriter(Channel channel, SendQueue queue, PeerStatistics statistics) {
+    /** @param isConnectionOpen false from the request to close, after which the channel stays active for a while */
+    FrameWriter(Channel channel, SendQueue queue, PeerStatistics statistics, BooleanSupplier isConnectionOpen) {
         this.channel = channel;
         this.queue = queue;
         this.statistics = statistics;
+        this.isConnectionOpen = isConnectionOpen;
     }
 
     static ByteBuf encodeFrame(Bytes frame) {
@@ -67,7 +71,7 @@ final class FrameWriter {
         int remainderBytes = Math.min(remainder.getLength(), MAX_CHUNK_BYTES);
         int chunkBytes = remainderBytes;
         while (chunkBytes < MAX_CHUNK_BYTES) {
-            Bytes frame = queue.pollFrame();
+            Bytes frame = queue.pollFrame(isConnectionOpen);
             if (frame == null) {
                 break;
             }

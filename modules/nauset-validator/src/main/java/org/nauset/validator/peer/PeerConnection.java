@@ -260,7 +260,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             closeConnection("the link did not adopt the connection");
             return;
         }
-        session = new Session(link, new FrameWriter(getChannel(), link.sendQueue, link.statistics));
+        session = new Session(
+                link, new FrameWriter(getChannel(), link.sendQueue, link.statistics, () -> closeReason.get() == null));
         hasNewInput = true;
         cancelHandshakeTimer();
         onEstablished.run();

@@ -2,6 +2,7 @@ package org.nauset.validator.peer;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -26,8 +27,9 @@ final class SendQueue {
         return true;
     }
 
-    synchronized @Nullable Bytes pollFrame() {
-        SendBudget.SharedFrame frame = frames.pollFirst();
+    /** @param isConnectionOpen evaluated under the lock, so a connection gets no frame that was offered after its close */
+    synchronized @Nullable Bytes pollFrame(BooleanSupplier isConnectionOpen) {
+        SendBudget.SharedFrame frame = isConnectionOpen.getAsBoolean() ? frames.pollFirst() : null;
         if (frame == null) {
             return null;
         }

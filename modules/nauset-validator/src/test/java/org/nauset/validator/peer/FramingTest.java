@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -38,7 +39,7 @@ class FramingTest {
         }
         EmbeddedChannel channel = new EmbeddedChannel();
 
-        new FrameWriter(channel, queue, new PeerStatistics()).writeQueuedFrames();
+        new FrameWriter(channel, queue, new PeerStatistics(), () -> true).writeQueuedFrames();
 
         FrameReader reader = new FrameReader(() -> 1 << 20);
         List<Bytes> receivedFrames = new ArrayList<>();
@@ -58,17 +59,11 @@ class FramingTest {
     @Test
     void anErrorAfterADeferredWriteReachesThePipeline() {
         List<ChannelPromise> promises = new ArrayList<>();
-        EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void write(ChannelHandlerContext context, Object chunk, ChannelPromise promise) {
-                ((ByteBuf) chunk).release();
-                promises.add(promise);
-            }
-        });
+        EmbeddedChannel channel = createDeferringChannel(promises);
         SendBudget budget = new SendBudget(1 << 30, 1 << 30, 1);
         SendQueue queue = new SendQueue(budget);
         queue.offerFrame(budget.createFrame(Bytes.wrap(new byte[2 * CHUNK_BYTES])));
-        new FrameWriter(channel, queue, new PeerStatistics()).writeQueuedFrames();
+        new FrameWriter(channel, queue, new PeerStatistics(), () -> true).writeQueuedFrames();
         OutOfMemoryError failure = new OutOfMemoryError("injected");
         channel.config().setAllocator(new PooledByteBufAllocator() {
             @Override
@@ -83,6 +78,23 @@ class FramingTest {
     }
 
     @Test
+    void replacedConnectionLeavesLaterFramesToItsSuccessor() {
+        List<ChannelPromise> promises = new ArrayList<>();
+        SendBudget budget = new SendBudget(1 << 30, 1 << 30, 1);
+        SendQueue queue = new SendQueue(budget);
+        AtomicBoolean isConnectionOpen = new AtomicBoolean(true);
+        queue.offerFrame(budget.createFrame(Bytes.parseHex("01")));
+        new FrameWriter(createDeferringChannel(promises), queue, new PeerStatistics(), isConnectionOpen::get)
+                .writeQueuedFrames();
+        isConnectionOpen.set(false);
+        queue.offerFrame(budget.createFrame(Bytes.parseHex("02")));
+
+        var _ = promises.getFirst().setSuccess();
+
+        assertThat(queue.pollFrame(() -> true)).isEqualTo(Bytes.parseHex("02"));
+    }
+
+    @Test
     void broadcastFrameIsChargedOnce() {
         SendBudget budget = new SendBudget(10_000, 20_000, 3);
         List<SendQueue> queues =
@@ -90,7 +102,7 @@ class FramingTest {
         SendBudget.SharedFrame frame = budget.createFrame(Bytes.wrap(new byte[1000]));
 
         queues.forEach(queue -> queue.offerFrame(frame));
-        queues.get(0).pollFrame();
+        queues.get(0).pollFrame(() -> true);
         assertThat(budget.getTotalBytes()).isEqualTo(frame.getRetainedBytes());
 
         queues.forEach(SendQueue::clearFrames);
@@ -118,5 +130,16 @@ class FramingTest {
         assertThat(flooder.consumeTokens(1000, 0)).isZero();
         assertThat(flooder.consumeTokens(30, 0)).isEqualTo(TimeUnit.SECONDS.toNanos(2));
         assertThat(honest.consumeTokens(10, 0)).isZero();
+    }
+
+    /** Each write stays in progress until the test completes its element of promises. */
+    private static EmbeddedChannel createDeferringChannel(List<ChannelPromise> promises) {
+        return new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object chunk, ChannelPromise promise) {
+                ((ByteBuf) chunk).release();
+                promises.add(promise);
+            }
+        });
     }
 }

@@ -258,6 +258,7 @@ class PeerInputTest {
             flood.writeBytes(new RecoveryRequest(nonce).encode());
         }
         SSLSocket socket = cluster.openLane(1, address, Lane.LIVE);
+        long startNanos = System.nanoTime();
         Thread.startVirtualThread(() -> {
             try {
                 while (true) {
@@ -267,7 +268,6 @@ class PeerInputTest {
                 // The test has ended.
             }
         });
-        long startNanos = System.nanoTime();
         waitUntil("the flood is throttled", () -> {
             server.pollInputs();
             return server.transport.getStatistics(1).getThrottleCount() > 0;

@@ -107,7 +107,12 @@ class PeerTransportTest {
         waitUntil("no connection changes for 4 s", () -> {
             for (Node node : nodes) {
                 node.pollInputs();
-                if (!node.connectedPeers.isEmpty()) {
+                long connectedCount = IntStream.range(0, 4)
+                        .filter(node.transport::isConnected)
+                        .count();
+                if (!node.connectedPeers.isEmpty()
+                        || connectedCount < 3
+                        || node.transport.getUnauthenticatedConnectionCount() > 0) {
                     stableSinceNanos.set(System.nanoTime());
                     node.connectedPeers.clear();
                 }
@@ -124,6 +129,23 @@ class PeerTransportTest {
                 nodes.get(receiverIndex).waitForMessage(senderIndex, new RecoveryRequest(senderIndex));
             }
             assertThat(nodes.get(receiverIndex).messages).hasSize(3);
+        }
+    }
+
+    /** The proxy delays the preferred dial, which then replaces a connection that already carries messages. */
+    @Test
+    void reportsANewConnectionToTheSenderAfterEveryLossInASimultaneousDial() throws Exception {
+        try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(1), 200)) {
+            List<NetworkAddress> addresses = new ArrayList<>(cluster.addresses);
+            addresses.set(1, proxy.getAddress());
+            Node lower = cluster.startNode(0, cluster.addresses.get(0), addresses);
+            Node higher = cluster.startNode(1);
+
+            // The delayed handshake takes 800 ms.
+            long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+            do {
+                TransportCluster.waitUntilLinked(lower, 0, higher, 1);
+            } while (System.nanoTime() - endNanos < 0);
         }
     }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -168,13 +171,27 @@ final class TransportCluster implements AutoCloseable {
             return first.messages.contains(new Received(secondIndex, probe))
                     && second.messages.contains(new Received(firstIndex, probe));
         });
-        PeerMessage lastProbe = new RecoveryRequest(-2);
-        first.sendMessage(secondIndex, lastProbe);
-        second.sendMessage(firstIndex, lastProbe);
-        first.waitForMessage(secondIndex, lastProbe);
-        second.waitForMessage(firstIndex, lastProbe);
+        deliverLastProbe(first, firstIndex, second, secondIndex);
+        deliverLastProbe(second, secondIndex, first, firstIndex);
         first.messages.clear();
         second.messages.clear();
+    }
+
+    /**
+     * If both ends dial, one connection can replace the other after it has carried messages. Like the core, this sends
+     * again only after the sender's handlePeerConnected, so a loss that the transport does not report is a timeout.
+     */
+    private static void deliverLastProbe(Node sender, int senderIndex, Node receiver, int receiverIndex) {
+        Set<PeerMessage> sentProbes = new HashSet<>();
+        TestSupport.waitUntil("the last probe arrives from peerIndex=" + senderIndex, () -> {
+            sender.pollInputs();
+            PeerMessage probe = new RecoveryRequest(-2L - Collections.frequency(sender.connectedPeers, receiverIndex));
+            if (sentProbes.add(probe)) {
+                sender.sendMessage(receiverIndex, probe);
+            }
+            receiver.pollInputs();
+            return receiver.messages.contains(new Received(senderIndex, probe));
+        });
     }
 
     /** Opens a TLS connection with validatorIndex's identity, on which a test writes frames of its choice. */

@@ -15,4 +15,4 @@ first. A seed of the wrong length or of zeros is replaced; recipients of the ear
 **Tests.** `EpochFailureTest.validatorWithADamagedEnteredEpochVotesAgain` and `dealerReplacesAnEmptyOrZeroedSeed`, which failed without the fix.
 `enteredEpochWithoutAChecksumStillCounts` covers the earlier format.
 
-**Cost.** None. Release 0.2.0 cannot read the new file, as it cannot read new log segments.
+**Cost.** None. The checksum was first in the same file, which [release 0.2.0 could not read](bug-downgrade-after-change.md).

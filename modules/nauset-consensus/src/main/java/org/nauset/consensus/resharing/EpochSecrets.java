@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class EpochSecrets {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochSecrets.class);
     private static final String ENTERED_EPOCH_NAME = "entered-epoch";
+    /** A separate file, because release 0.2.0 rejects trailing bytes in the other. */
+    private static final String EPOCH_CHECKSUM_NAME = "entered-epoch-checksum";
+
     private static final int DEALER_SEED_BYTES = 32;
     private static final String SHARES_ITEM = "shares";
     private static final Pattern VALIDATOR_KEY_NAME = Pattern.compile("validator-([0-9a-f]{64})");
@@ -149,7 +152,7 @@ public final class EpochSecrets {
      */
     public synchronized int recordEnteredEpoch(int epoch, int newestKnownEpoch) {
         Bytes stored = store.readSecret(ENTERED_EPOCH_NAME);
-        int storedEpoch = stored == null ? 0 : decodeEnteredEpoch(stored);
+        int storedEpoch = stored == null ? 0 : decodeEnteredEpoch(stored, store.readSecret(EPOCH_CHECKSUM_NAME));
         if (storedEpoch < 0) {
             LOGGER.warn(
                     "file={} in the key directory is damaged; this validator signs in no epoch before epoch={}",
@@ -158,25 +161,27 @@ public final class EpochSecrets {
         }
         int enteredEpoch = Math.max(epoch, storedEpoch < 0 ? newestKnownEpoch : storedEpoch);
         if (enteredEpoch > storedEpoch) {
-            store.writeSecret(ENTERED_EPOCH_NAME, encodeEnteredEpoch(enteredEpoch));
+            // A crash between these writes leaves a mismatch, which the next call repairs as damage.
+            store.writeSecret(EPOCH_CHECKSUM_NAME, computeEpochChecksum(enteredEpoch));
+            store.writeSecret(
+                    ENTERED_EPOCH_NAME, new ByteWriter().writeInt(enteredEpoch).toBytes());
         }
         return enteredEpoch;
     }
 
-    private static Bytes encodeEnteredEpoch(int epoch) {
+    private static Bytes computeEpochChecksum(int epoch) {
         return new ByteWriter()
-                .writeInt(epoch)
                 .writeInt(Hashing.crc32c().hashInt(epoch).asInt())
                 .toBytes();
     }
 
     /** Returns a negative value for damage. Release 0.2.0 wrote no checksum, and never epoch 0. */
-    private static int decodeEnteredEpoch(Bytes stored) {
-        if (stored.getLength() < Integer.BYTES) {
+    private static int decodeEnteredEpoch(Bytes stored, @Nullable Bytes checksum) {
+        if (stored.getLength() != Integer.BYTES) {
             return -1;
         }
         int epoch = stored.toByteBuffer().getInt();
-        boolean isIntact = stored.getLength() == Integer.BYTES ? epoch > 0 : stored.equals(encodeEnteredEpoch(epoch));
+        boolean isIntact = checksum == null ? epoch > 0 : checksum.equals(computeEpochChecksum(epoch));
         return isIntact ? epoch : -1;
     }
 

@@ -364,11 +364,43 @@ class EpochFailureTest {
     }
 
     @Test
+    void storesTheEnteredEpochInTheFormatOfTheEarlierRelease() {
+        startCluster(_ -> {});
+        changes.activateVersion2();
+        changes.waitForVoters(3);
+
+        assertThat(cluster.getValidator(3).getSecretStore().readSecret("entered-epoch"))
+                .isEqualTo(Bytes.parseHex("00000001"));
+    }
+
+    /** The stale file is the epoch after a crash between the two writes, and the checksum after a run of release 0.2.0. */
+    @ParameterizedTest
+    @ValueSource(strings = {"entered-epoch", "entered-epoch-checksum"})
+    void repairsAMismatchOfTheEnteredEpochAndItsChecksum(String staleName) {
+        startCluster(_ -> {});
+        changes.activateVersion2();
+        changes.waitForVoters(3);
+        SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
+        Bytes staleContent = store.readSecret(staleName);
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(3);
+        cluster.stopValidator(3);
+        Bytes expectedContent = store.readSecret(staleName);
+        store.writeSecret(staleName, staleContent);
+
+        cluster.startValidator(3);
+
+        changes.waitForVoters(3);
+        assertThat(store.readSecret(staleName)).isEqualTo(expectedContent).isNotEqualTo(staleContent);
+    }
+
+    @Test
     void enteredEpochWithoutAChecksumStillCounts() {
         startCluster(_ -> {});
         changes.activateVersion2();
         changes.waitForVoters(3);
         cluster.stopValidator(3);
+        cluster.getValidator(3).getSecretStore().eraseSecret("entered-epoch-checksum");
         cluster.getValidator(3).getSecretStore().writeSecret("entered-epoch", Bytes.parseHex("00000002"));
 
         cluster.startValidator(3);

@@ -1,6 +1,7 @@
 package org.nauset.consensus.sync;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -370,8 +371,12 @@ public final class Synchronizer {
             return;
         }
         if (chain.getCertifiedHeight() < targetHeight || isFarBehind()) {
-            for (Candidate candidate : sources.listCandidates()) {
-                if (!requestSnapshot(candidate)) {
+            List<Candidate> candidates = sources.listCandidates();
+            int snapshotSource = selectSnapshotSource(candidates);
+            for (Candidate candidate : candidates) {
+                if (candidate.peer() == snapshotSource) {
+                    requestSnapshot(candidate);
+                } else {
                     requestBlocks(candidate);
                 }
             }
@@ -393,21 +398,39 @@ public final class Synchronizer {
         }
     }
 
-    /** Returns true if it started a download from the candidate. */
-    private boolean requestSnapshot(Candidate candidate) {
+    /**
+     * Returns the peer to ask for a snapshot now, or -1. A liar can keep the best rating and claim to have removed any block,
+     * so a tried peer is selected only if no other qualifies.
+     */
+    private int selectSnapshotSource(List<Candidate> candidates) {
+        if (snapshotDownloads.isRunning(HEDGE_MILLIS)) {
+            return -1;
+        }
+        return candidates.stream()
+                .filter(candidate -> hasRemovedNextBlock(candidate)
+                        || (state == State.AWAITING_SNAPSHOT && hasUsefulSnapshot(candidate))
+                        || isSnapshotRetryDue(candidate))
+                .map(Candidate::peer)
+                .sorted(Comparator.comparing(triedSnapshotSources::get))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private boolean hasUsefulSnapshot(Candidate candidate) {
         long reachedHeight = Math.min(candidate.status().certifiedHeight(), getDownloadableHeight());
-        boolean isUseful = isSnapshotBehind(reachedHeight)
+        return isSnapshotBehind(reachedHeight)
                 || canReplaceDownloads(candidate)
                 || (reachedHeight > chain.getCertifiedHeight() && getStallMillis() >= SNAPSHOT_FALLBACK_MILLIS);
-        boolean isOnlyChoice = (isUseful && state == State.AWAITING_SNAPSHOT) || hasRemovedNextBlock(candidate);
-        // A liar that serves blocks fastest is the first candidate, and must not receive every retry.
-        boolean isRetryDue = isUseful
+    }
+
+    private boolean isSnapshotRetryDue(Candidate candidate) {
+        return hasUsefulSnapshot(candidate)
                 && context.getNowMillis() >= snapshotRetryMillis
                 && !triedSnapshotSources.get(candidate.peer());
-        if (!(isOnlyChoice || isRetryDue) || snapshotDownloads.isRunning(HEDGE_MILLIS)) {
-            return false;
-        }
-        if (isRetryDue) {
+    }
+
+    private void requestSnapshot(Candidate candidate) {
+        if (isSnapshotRetryDue(candidate)) {
             snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
         }
         triedSnapshotSources.set(candidate.peer());
@@ -416,7 +439,6 @@ public final class Synchronizer {
             triedSnapshotSources.clear();
         }
         snapshotDownloads.startDownload(candidate.peer());
-        return true;
     }
 
     private boolean hasRemovedNextBlock(Candidate candidate) {

@@ -2,8 +2,10 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -139,6 +141,42 @@ class ByzantineSourceTest {
 
         assertThat(requests).isNotEmpty();
         assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
+    }
+
+    /** As after retention, no block arrives. The liar serves each old snapshot in turn, and so keeps the best rating. */
+    @Test
+    void liarThatClaimsToHaveRemovedTheNextBlockCannotTakeEverySnapshotRequest() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.gcDepth = 10;
+            script.snapshotInterval = 10;
+            script.byzantineIndexes = List.of(1);
+        });
+        cluster.stopValidator(0);
+        Deque<Snapshot> staleSnapshots = new ArrayDeque<>();
+        for (int height = 20; height <= 600; height += 20) {
+            cluster.waitForHeight(height);
+            staleSnapshots.add(cluster.getProcess(2).getArchive().readNewestSnapshot());
+        }
+        ByzantinePeer source = cluster.getByzantinePeer(1);
+        List<PeerMessage> requests = new ArrayList<>();
+        source.setResponder((peer, message) -> {
+            if (peer == 0 && message instanceof PeerStatus) {
+                source.network.send(0, new PeerStatus(1_000_000, 1_000_000, 1_000_000, 0, new BitSet()));
+            } else if (peer == 0 && message instanceof SnapshotRequest request && !staleSnapshots.isEmpty()) {
+                requests.add(request);
+                Snapshot snapshot = staleSnapshots.remove();
+                source.network.send(0, new SnapshotReply(request.requestId(), snapshot.checkpoint(), snapshot.state()));
+            }
+        });
+        // Faster than the rating of an untried peer.
+        cluster.delayDeliveries(delivery -> delivery.message() instanceof SnapshotReply ? 330 : 0);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof BlockReply);
+
+        cluster.startValidator(0);
+        cluster.waitUntil("height=600", () -> cluster.getStatus(0).certifiedHeight() >= 600);
+
+        assertThat(requests).hasSizeBetween(1, 3);
     }
 
     /** Its frames answer no request, but look like the progress of a slow reply. */

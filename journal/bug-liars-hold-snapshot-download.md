@@ -1,0 +1,18 @@
+# Liars received every snapshot request of a validator whose next block was pruned
+
+**Found by** an independent tester (a model) of the core. Of seven validators with `retention_bytes`, two lied. A restarted
+validator sent all 33 snapshot requests to them and gained one block per second. When the liars then withheld their units,
+ordering stopped although five honest validators were connected.
+
+**Cause.** Only retries rotated over the peers. A peer that claimed to have removed the next block qualified at any time, and
+the best-rated one got the request. The liars renewed their ratings with three fast block replies between requests. Honest
+peers had pruned those blocks, received no request, and kept the initial rating. One liar that served each old snapshot in
+turn had the same effect.
+
+**Fix.** `Synchronizer.selectSnapshotSource` selects a tried peer only if no untried one qualifies. Excluding tried peers
+altogether was rejected: the only peers that qualify may all have been tried.
+
+**Test.** `ByzantineSourceTest.liarThatClaimsToHaveRemovedTheNextBlockCannotTakeEverySnapshotRequest`. Without the fix the
+liar served 30 snapshots.
+
+**Cost.** A second snapshot may come from a slower peer than the first. Each of f liars still gets one turn per rotation.

@@ -216,6 +216,8 @@ final class AccessControlTest {
 
     @Test
     void closesConnectionThatDoesNotAuthenticate() throws Exception {
+        // A JVM's first handshake and call load classes, which can take longer than the authentication timeout.
+        requestStatus(fixture.connectAs(gateway)).takeResponse();
         try (ApiFixture limited = new ApiFixture(10, Duration.ofSeconds(3))) {
             var stream =
                     startCall(limited.connectAs(gateway)::watchReceipts, WatchReceiptsRequest.getDefaultInstance());

@@ -132,6 +132,8 @@ final class EventLoopFairnessTest {
         while (calls.size() <= HEAVY_STREAM_COUNT) {
             NausetStub stub = connectGateway(calls.size() < HEAVY_STREAM_COUNT ? 0 : 1);
             calls.add(startCall(stub::watchReceipts, WatchReceiptsRequest.getDefaultInstance()));
+            // Concurrent handshakes on one event loop would share one handshake timeout.
+            ApiFixture.waitUntil(() -> server.getReceiptStreamCount() == calls.size());
         }
         // After its first receipt, each stream follows the live feed.
         publishBlock(fixture.applyBlock(1, getGateway(0), getGateway(1)));

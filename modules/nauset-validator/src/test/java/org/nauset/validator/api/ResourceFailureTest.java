@@ -98,7 +98,7 @@ final class ResourceFailureTest {
             assertThat(call.takeResponse().getResults(0).getError().getCode()).isEqualTo(ErrorCode.MALFORMED);
         }
 
-        assertThat(fixture.getBufferedBytes(0)).isZero();
+        waitUntil(() -> fixture.getBufferedBytes(0) == 0);
     }
 
     @Test

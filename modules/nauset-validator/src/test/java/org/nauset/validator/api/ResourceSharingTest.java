@@ -89,7 +89,8 @@ final class ResourceSharingTest {
 
         assertThat(fixture.server.getResources().getAmount(ResourceKind.STREAMS, 0))
                 .isEqualTo(ApiLimits.MAX_STREAMS_PER_CALLER);
-        assertThat(fixture.getBufferedBytes(0)).isZero();
+        // The connection is throttled, so a late HTTP/2 control frame is charged until its turn.
+        waitUntil(() -> fixture.getBufferedBytes(0) == 0);
     }
 
     @Test

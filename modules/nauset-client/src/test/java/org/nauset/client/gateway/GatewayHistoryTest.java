@@ -298,6 +298,23 @@ class GatewayHistoryTest {
         assertThat(ports.getConnectionCount()).isZero();
     }
 
+    /** A quorum has answered after 2 to 3 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 10, 15})
+    void waitsOneTimeoutForAFrozenValidatorAfterAQuorumHasAnsweredPruned(int frozenIndex) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 16);
+        ports.setFault(Fault.FROZEN, frozenIndex, frozenIndex + 1);
+        Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
+
+        ports.runUntil(12_000);
+        assertThat(gateway.waitForTermination()).isNotDone();
+        ports.runUntil(13_000);
+
+        assertThat(gateway.waitForTermination())
+                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+    }
+
     @Test
     void streamsItsStartFromTheOnlyArchiveBesideValidatorsThatWithholdIt() {
         addPayments(0, 1);

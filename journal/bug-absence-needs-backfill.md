@@ -8,6 +8,6 @@
 
 **Fix.** The condition is removed. A current validator still answers `UNAVAILABLE` for a final number whose block it lacks.
 
-**Test.** `ReceiptStreamTest.answersNotFoundBeforeBackfillHasEnded`. It replaces the opposite assertion for an unused number in `reportsMissingHistoryAsUnavailable`. The tester's script, in which 8 of 8 calls failed, passes.
+**Test.** `ReceiptStreamTest.answersNotFoundBeforeBackfillHasEnded`, which gets `UNAVAILABLE` without the fix. It replaces the opposite assertion for an unused number in `reportsMissingHistoryAsUnavailable`. The tester's script, in which 8 of 8 calls failed, passes.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ each number in between at each validator, one validator at a time.
 **Fix.** A marker without tags is at most 512 numbers above the fence's lowest open one, and a short fence follows a longer one. The discovery asks
 all validators that have not failed at the same time, because with 64 of them even the shortest fence would have needed about 1,000 round trips.
 
-**Test.** `SqliteGatewayTest.markerOfALongFenceIsNearItsLowestOpenNumber`.
+**Test.** `SqliteGatewayTest.markerOfALongFenceIsNearItsLowestOpenNumber` and `StartDiscoveryTest.scansAllValidatorsOfTheQuorumConcurrently`.
 
 **Cost.** Before protocol version 3, a long fence takes 192 more numbers and two more receipt latencies.

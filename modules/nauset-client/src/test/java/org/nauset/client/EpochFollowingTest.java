@@ -79,7 +79,8 @@ final class EpochFollowingTest {
         cluster.getValidators().forEach(validator -> validator.setEpochProofs(firstProof));
         FakeCluster.waitUntil(() -> {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 1));
-            return gateway.getStatistics().primaryValidatorIndex() > 0;
+            return gateway.getStatistics().primaryValidatorIndex() > 0
+                    && cluster.getContext().getCommittee().epoch() > 0;
         });
         assertThat(cluster.getContext().getEpochChain().getNewest().getNumber()).isOne();
     }

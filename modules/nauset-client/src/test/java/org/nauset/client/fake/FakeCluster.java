@@ -132,6 +132,13 @@ public final class FakeCluster implements AutoCloseable {
         return gateway;
     }
 
+    /** Opens gateway 0 and submits before any validator answers, because an earlier entry's receipt would change the assigned numbers. */
+    public List<Submission> submitBeforeFirstReceipt(GatewayStart start, int count) {
+        synchronized (ledger) {
+            return submitPayloads(openGateway(0, GatewaySettings.DEFAULTS, start, receipt -> {}), 0, count);
+        }
+    }
+
     public Credentials getGatewayCredentials(int gatewayIndex) {
         return Credentials.create(
                 CallerRole.GATEWAY,
@@ -222,7 +229,7 @@ public final class FakeCluster implements AutoCloseable {
         blockTimer.shutdownNow();
         gateways.forEach(Gateway::close);
         context.close();
-        validators.forEach(FakeValidator::crash);
+        validators.forEach(FakeValidator::close);
         assertThat(hasFailed).as("the block timer has thrown").isFalse();
     }
 

@@ -18,9 +18,13 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +35,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -95,6 +100,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private final AtomicInteger envelopeCount = new AtomicInteger();
     private final Set<SocketAddress> connectedAddresses = ConcurrentHashMap.newKeySet();
     private final Server server;
+    /** Never listens. After a crash, another test's cluster, which has the same keys, could otherwise get the port. */
+    private final Socket portReservation = new Socket();
+
     private final AtomicInteger lookupCount = new AtomicInteger();
 
     /** False for a validator of an earlier release. */
@@ -136,6 +144,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
 
+    /** Gets each envelope before its admission. */
+    public volatile Consumer<Envelope> envelopeListener = envelope -> {};
+
     private int queuedCount;
     private long reportedHeight;
     private int cutOffBlockCount;
@@ -154,7 +165,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         this.cluster = cluster;
         CONNECTION_LOGGER.setLevel(java.util.logging.Level.WARNING);
         ledger = cluster.getLedger();
-        server = NettyServerBuilder.forAddress(new NetworkAddress("127.0.0.1", 0).resolveAddress())
+        portReservation.setReuseAddress(true);
+        // BSD lets two sockets share a port only if one has the wildcard address.
+        portReservation.bind(new InetSocketAddress(0));
+        server = NettyServerBuilder.forAddress(getAddress().resolveAddress())
+                .withOption(ChannelOption.SO_REUSEADDR, true)
                 .sslContext(GrpcSslContexts.configure(
                                 SslContextBuilder.forServer(identity.createKeyManager()), SslProvider.JDK)
                         .build())
@@ -201,6 +216,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         server.shutdownNow();
     }
 
+    void close() {
+        crash();
+        try {
+            portReservation.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     /** The validator reports as many epochs as it has proofs. */
     public void setEpochProofs(EpochProof... proofs) {
         epochProofs = List.of(proofs);
@@ -235,7 +259,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     }
 
     public NetworkAddress getAddress() {
-        return new NetworkAddress("127.0.0.1", server.getPort());
+        return new NetworkAddress("127.0.0.1", portReservation.getLocalPort());
     }
 
     void publishBlocks() {
@@ -453,6 +477,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     private void admitEnvelope(Envelope envelope, StreamObserver<SubmitResponse> responses) {
         envelopeCount.incrementAndGet();
+        envelopeListener.accept(envelope);
         if (behavior == Behavior.UNAVAILABLE) {
             sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, ErrorCode.UNAVAILABLE);
             return;

@@ -54,7 +54,7 @@ class FreshnessTest {
     }
 
     private void assertOnlyTheEarlierPaymentConflicts() {
-        List<Submission> submissions = FakeCluster.submitPayloads(cluster.openGateway(0), 0, 2);
+        List<Submission> submissions = cluster.submitBeforeFirstReceipt(GatewayStart.FIRST_USE, 2);
 
         assertThat(submissions)
                 .extracting(submission -> FakeCluster.waitForOutcome(submission).status())

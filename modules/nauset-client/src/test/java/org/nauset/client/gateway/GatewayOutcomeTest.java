@@ -79,13 +79,10 @@ class GatewayOutcomeTest {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(earlier, 0, 1));
         }
         cluster.getValidator(0).setBehavior(Behavior.LOW_HINT);
-        Gateway gateway = cluster.openGateway(
-                0, GatewaySettings.DEFAULTS, new GatewayStart(1, 0, Map.of(), Set.of()), receipt -> {});
-        Submission submission = gateway.submit(FakeCluster.createPayload(0));
+        Submission submission = cluster.submitBeforeFirstReceipt(new GatewayStart(1, 0, Map.of(), Set.of()), 1)
+                .get(0);
 
-        // The gateway assigns number 1 if the old receipt has arrived first.
-        assertThat(FakeCluster.waitForOutcome(submission).status())
-                .isEqualTo(submission.sequence() == 0 ? Outcome.Status.CONFLICT : Outcome.Status.FINAL);
+        assertThat(FakeCluster.waitForOutcome(submission).status()).isEqualTo(Outcome.Status.CONFLICT);
     }
 
     @Test
@@ -222,7 +219,8 @@ class GatewayOutcomeTest {
         }
         cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
 
-        Submission submission = cluster.openGateway(0).submit(FakeCluster.createPayload(0));
+        Submission submission =
+                cluster.submitBeforeFirstReceipt(GatewayStart.FIRST_USE, 1).get(0);
 
         assertThat(FakeCluster.waitForOutcome(submission).status()).isEqualTo(Outcome.Status.CONFLICT);
         assertThat(cluster.getLedger().getEntries()).hasSize(1);

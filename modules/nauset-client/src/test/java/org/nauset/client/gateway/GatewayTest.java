@@ -19,6 +19,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
@@ -29,6 +30,7 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.grpc.ErrorCode;
 
 class GatewayTest {
     private final List<Receipt> receipts = new CopyOnWriteArrayList<>();
@@ -44,8 +46,10 @@ class GatewayTest {
         cluster.close();
     }
 
+    /** The other validators are silent, because any delay would start a failover. GatewayRoutingTest checks the choice of home. */
     @Test
     void deliversReceiptsInOrdinalOrderOverOneConnection() {
+        cluster.getValidators().subList(1, 4).forEach(validator -> validator.setBehavior(Behavior.SILENT));
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE);
         gateway.waitForConnection().join();
         FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 100));
@@ -133,8 +137,7 @@ class GatewayTest {
             } else if (index == 1000) {
                 cluster.getValidator(0).crash();
             }
-            gateway.waitForCapacity().join();
-            submissions.add(gateway.submit(FakeCluster.createPayload(index)));
+            submissions.add(submitWithinLimit(gateway, FakeCluster.createPayload(index)));
             Thread.sleep(index % 2);
         }
         FakeCluster.assertAllFinal(submissions);
@@ -145,8 +148,22 @@ class GatewayTest {
                         .toList());
     }
 
+    /** waitForCapacity reserves nothing, and validators' refusals can lower the limit before the next call. */
+    private static Submission submitWithinLimit(Gateway gateway, Bytes payload) {
+        while (true) {
+            assertThat(gateway.waitForCapacity()).succeedsWithin(FakeCluster.TIMEOUT);
+            try {
+                return gateway.submit(payload);
+            } catch (ClientException exception) {
+                assertThat(exception.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+            }
+        }
+    }
+
     @Test
     void resendsOrCancelsAfterACrashWithoutPayingTwice() throws InterruptedException {
+        // Only validator 0 gets the first process's envelopes, whatever its delay.
+        cluster.getValidators().subList(1, 4).forEach(validator -> validator.setBehavior(Behavior.SILENT));
         Gateway crashed = cluster.openGateway(0);
         FakeCluster.assertAllFinal(FakeCluster.submitPayloads(crashed, 0, 3));
         cluster.getValidator(0).setBehavior(Behavior.CENSOR);
@@ -155,7 +172,7 @@ class GatewayTest {
         FakeCluster.waitUntil(() -> cluster.getValidator(0).getEnvelopeCount() >= 5);
         crashed.close();
         assertThatThrownBy(() -> FakeCluster.waitForOutcome(lost.get(0))).hasMessageContaining("closed");
-        cluster.getValidator(0).setBehavior(Behavior.HONEST);
+        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.HONEST));
         cluster.setMaxBlockEnvelopes(100);
 
         // Only ordinal 0 was acknowledged, and sequence 5 was recorded but never signed.
@@ -193,10 +210,8 @@ class GatewayTest {
         try (Gateway first = cluster.openGateway(0)) {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(first, 0, 1));
         }
-        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, new GatewayStart(1, 0, Map.of(), Set.of()));
-        assertThat(FakeCluster.waitForOutcome(gateway.submit(FakeCluster.createPayload(0)))
-                        .status())
-                .isEqualTo(Outcome.Status.CONFLICT);
+        List<Submission> submissions = cluster.submitBeforeFirstReceipt(new GatewayStart(1, 0, Map.of(), Set.of()), 1);
+        assertThat(FakeCluster.waitForOutcome(submissions.get(0)).status()).isEqualTo(Outcome.Status.CONFLICT);
     }
 
     @Test
@@ -214,12 +229,19 @@ class GatewayTest {
 
     @Test
     void cancelsAnInstructionThatNoValidatorIncluded() throws InterruptedException {
-        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.CENSOR));
+        for (FakeValidator validator : cluster.getValidators()) {
+            validator.setBehavior(Behavior.CENSOR);
+            // Until the cancellation arrives, an earlier copy of the instruction may still be in transit.
+            validator.envelopeListener = envelope -> {
+                if (envelope.getKind() == EntryKind.CANCELLATION) {
+                    validator.setBehavior(Behavior.HONEST);
+                }
+            };
+        }
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE);
         Submission submission = gateway.submit(FakeCluster.createPayload(0));
         FakeCluster.waitUntil(() -> cluster.getValidator(0).getEnvelopeCount() == 1);
         gateway.cancel(submission.sequence());
-        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.HONEST));
         assertThat(FakeCluster.waitForOutcome(submission).status()).isEqualTo(Outcome.Status.CANCELLED);
     }
 

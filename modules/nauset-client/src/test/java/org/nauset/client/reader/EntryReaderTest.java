@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
@@ -111,8 +112,10 @@ class EntryReaderTest {
 
             cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.CUT_OFF));
 
-            FakeCluster.waitUntil(() -> reader.getLastError() != null);
-            assertThat(reader.getLastError()).hasMessageStartingWith("UNAVAILABLE");
+            FakeCluster.waitUntil(() -> {
+                ClientException error = reader.getLastError();
+                return error != null && error.getMessage().startsWith("UNAVAILABLE");
+            });
         }
     }
 

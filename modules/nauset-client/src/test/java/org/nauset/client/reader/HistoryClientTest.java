@@ -23,10 +23,12 @@ class HistoryClientTest {
         try (FakeCluster cluster = new FakeCluster(4, 1);
                 HistoryClient history = new HistoryClient(cluster.getContext(), cluster.getReaderCredentials())) {
             Gateway gateway = cluster.openGateway(0);
+            // Supplied numbers need no history check, whose repeated request would add a block between these.
             List<Checkpoint> checkpoints = IntStream.range(0, 3)
-                    .mapToObj(index -> FakeCluster.waitForOutcome(gateway.submit(FakeCluster.createPayload(index)))
-                            .receipt()
-                            .checkpoint())
+                    .mapToObj(
+                            index -> FakeCluster.waitForOutcome(gateway.submit(index, FakeCluster.createPayload(index)))
+                                    .receipt()
+                                    .checkpoint())
                     .toList();
             List<Bytes> blocks = checkpoints.stream().map(Checkpoint::encode).toList();
             long timestampMillis = checkpoints.get(1).header().timestampMillis();

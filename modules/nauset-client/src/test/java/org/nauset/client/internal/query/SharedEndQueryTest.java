@@ -10,7 +10,6 @@ import org.nauset.client.fake.FakeCluster;
 class SharedEndQueryTest {
     private final SharedEndQuery queries = new SharedEndQuery();
     private final CompletableFuture<Long> firstHeight = new CompletableFuture<>();
-    private final CompletableFuture<Long> firstResult = queries.findEndHeight(firstHeight::join);
 
     @AfterEach
     void endQueries() {
@@ -20,6 +19,7 @@ class SharedEndQueryTest {
 
     @Test
     void answersEveryCallAlthoughTheFirstQueryDoesNotEnd() {
+        CompletableFuture<Long> firstResult = queries.findEndHeight(firstHeight::join);
         CompletableFuture<Long> secondResult = queries.findEndHeight(() -> 7);
 
         assertThat(secondResult).succeedsWithin(FakeCluster.TIMEOUT).isEqualTo(7L);
@@ -29,10 +29,12 @@ class SharedEndQueryTest {
     @Test
     void sharesOnlyTheResultOfAQueryThatBeganAfterTheCall() {
         CompletableFuture<Long> secondHeight = new CompletableFuture<>();
+        CompletableFuture<Long> firstResult;
         CompletableFuture<Long> secondResult;
         CompletableFuture<Long> thirdResult;
         // The monitor keeps the second query from starting between these calls.
         synchronized (queries) {
+            firstResult = queries.findEndHeight(firstHeight::join);
             secondResult = queries.findEndHeight(secondHeight::join);
             thirdResult = queries.findEndHeight(() -> new CompletableFuture<Long>().join());
         }
@@ -47,6 +49,7 @@ class SharedEndQueryTest {
 
     @Test
     void failsOnlyTheCallWhoseQueryHasFailed() {
+        CompletableFuture<Long> firstResult = queries.findEndHeight(firstHeight::join);
         firstHeight.completeExceptionally(new IllegalStateException("test"));
         assertThat(firstResult)
                 .failsWithin(FakeCluster.TIMEOUT)

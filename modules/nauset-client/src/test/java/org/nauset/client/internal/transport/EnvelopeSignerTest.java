@@ -88,8 +88,9 @@ class EnvelopeSignerTest {
                 GatewayStart.FIRST_USE,
                 receipt -> {})) {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 1));
-            isBroken.set(true);
-            assertThat(gateway.submit(FakeCluster.createPayload(1)).outcome())
+            // If the key failed before the call, a new link's token could close the gateway first.
+            assertThat(gateway.submit(FakeCluster.createPayload(1), sequence -> isBroken.set(true))
+                            .outcome())
                     .failsWithin(FakeCluster.TIMEOUT)
                     .withThrowableThat()
                     .withMessageContaining("the key is unavailable");

@@ -23,7 +23,7 @@ import org.nauset.protocol.grpc.ErrorCode;
  *
  * <p>Thread-safe. The dependents of its futures run on the library's threads and must not block. A future fails with a
  * ClientException whose code is MALFORMED for an invalid argument, or UNAVAILABLE or OVERLOADED if the call should be
- * repeated, here or at another instance with the same journal. PRUNED means that the key is decided, but its receipt is lost.
+ * repeated, here or at another instance with the same journal. PRUNED means that the key may be paid, but its receipt is lost.
  */
 public final class DurableGateway implements AutoCloseable {
     /** No cluster has a higher payload limit. */

@@ -77,9 +77,6 @@ final class Fence {
         marker.startMarker(firstSequence, offsets, history, maxDistance);
         markerDeadlineNanos =
                 System.nanoTime() + context.limits().markerTimeout().toNanos();
-        if (!tag.isEmpty() && !marker.isExclusive()) {
-            marker.abandonMarker();
-        }
     }
 
     /** A marker needs a gap, which a member at its limit lacks. With tags, exactly once does not depend on it. */

@@ -171,10 +171,14 @@ final class RequestBatch {
         return new KeyBinding(request.key(), sequence, request.payloadDigest(), request.deadline());
     }
 
-    /** The reservation takes effect when an added row is final. Twice the backlog, at two numbers per key, covers the rows that arrive until then. */
+    /**
+     * The reservation takes effect when an added row is final. Twice the backlog, at two numbers per key, covers the rows that arrive
+     * until then. The next fence spans it, and has its marker at its end only if it fits the sequence window.
+     */
     private void reserveSequences() {
         if (!addedKeys.isEmpty()) {
-            long count = Math.min(4L * table.getCount(), context.limits().maxPendingSpan());
+            int maxCount = Math.min(context.limits().maxPendingSpan(), context.getSequenceWindow() / 2);
+            long count = Math.min(4L * table.getCount(), maxCount);
             counters.reservedEndSequence = Math.max(
                     counters.reservedEndSequence,
                     counters.nextSequence + Math.max(count, context.limits().minReservedCount()));
@@ -235,12 +239,7 @@ final class RequestBatch {
                 checkPayload(request, row.binding());
             }
             if (row.receipt() == null) {
-                throw new ClientException(
-                        ErrorCode.PRUNED,
-                        "idempotency_key=" + request.key() + " was decided with sequence="
-                                + row.binding().sequence()
-                                + ", but the validators pruned the receipt while no instance was running;"
-                                + " only an archive shows whether it is paid");
+                throw createPrunedError(row);
             }
             return new DurableSubmission(
                     row.binding().sequence(),
@@ -254,6 +253,19 @@ final class RequestBatch {
         }
         return new DurableSubmission(
                 pending.binding.sequence(), pending.binding.deadline(), false, pending.addWaiter());
+    }
+
+    private static ClientException createPrunedError(OutcomeRow row) {
+        long sequence = row.binding().sequence();
+        String cause = row.isRecovered()
+                ? " was accepted with sequence=" + sequence
+                        + ", but its outcome is unknown: the validators pruned entries"
+                        + " of an interrupted start, and another copy of the journal may have paid it under any of their numbers"
+                : " was decided with sequence=" + sequence
+                        + ", but the validators pruned the receipt while no instance was running";
+        return new ClientException(
+                ErrorCode.PRUNED,
+                "idempotency_key=" + row.binding().key() + cause + "; only an archive shows whether it is paid");
     }
 
     private static void checkPayload(Request request, KeyBinding binding) {

@@ -107,7 +107,11 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             recordReceipts(takeReceipts(maxCount, history), history);
             cancelUnorderableKeys();
             // An outage, or a stream that waits at a pruned receipt, is no reason to abandon the marker.
-            if (link.isAtGapLimit() && counters.nextOrdinal >= history.nextOrdinal() && fence.abandonLateMarker()) {
+            // The rows go first, because a pruned fence without a marker would make their outcomes unknown.
+            if (link.isAtGapLimit()
+                    && counters.nextOrdinal >= history.nextOrdinal()
+                    && table.getCount() == 0
+                    && fence.abandonLateMarker()) {
                 pacer.assumeGapLimit();
             }
             // An instruction is signed only after its tag's receipt, on which no other instance acts after the
@@ -256,8 +260,10 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                             unattributedEntries.describeRefusal(), "this instance holds the journal");
         }
         if (link.isAtGapLimit() && !fence.getOpenMarkerSequences().isEmpty()) {
-            return "the member is at its limit of sequence gaps, at which the gateway's start needs protocol_version="
-                    + Committee.TAG_PROTOCOL_VERSION;
+            return "the member is at its limit of sequence gaps, at which the gateway's start "
+                    + (context.supportsTags()
+                            ? "first decides pending_count=" + table.getCount() + " keys"
+                            : "needs protocol_version=" + Committee.TAG_PROTOCOL_VERSION);
         }
         if (link.getGateway() != null) {
             return "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;
@@ -397,7 +403,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
 
     /** Continues at the end of history if this journal has signed every missing number. A pruned outcome stays unknown. */
     private boolean skipPrunedReceipts(GatewayStart history) throws SQLException {
-        if (!canSkipReceipts(history)) {
+        boolean mayHideKeys = !canSkipReceipts(history);
+        if (mayHideKeys) {
             if (history.nextOrdinal() <= counters.nextOrdinal
                     || history.nextSequence() > counters.ownFenceEndSequence) {
                 return false;
@@ -407,24 +414,26 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             displaceRows();
             counters.missingFenceCount = 0;
             markDisplacedKeys();
+            // That instance may have paid any pending key. The next session cancels their open numbers.
+            journal.extendFence(counters.nextSequence);
         }
         List<PendingKey> taggedKeys = listTaggedKeys(history);
         taggedKeys.forEach(table::closeKeyTag);
         journal.updatePendingRows(taggedKeys.stream().map(PendingKey::toRow).toList());
-        recordPrunedKeys(listDecidedKeys(history));
+        recordPrunedKeys(mayHideKeys ? table.listKeys() : listDecidedKeys(history), mayHideKeys);
         counters.nextOrdinal = history.nextOrdinal();
         return true;
     }
 
-    private void recordPrunedKeys(List<PendingKey> decidedKeys) throws SQLException {
+    private void recordPrunedKeys(List<PendingKey> keys, boolean mayHaveOtherSequence) throws SQLException {
         List<OutcomeRow> outcomes = new ArrayList<>();
-        for (PendingKey pending : decidedKeys) {
+        for (PendingKey pending : keys) {
             Receipt receipt = retainedReceipts == null ? null : retainedReceipts.findReceipt(pending);
-            outcomes.add(new OutcomeRow(pending.binding, receipt, false));
+            outcomes.add(new OutcomeRow(pending.binding, receipt, receipt == null && mayHaveOtherSequence));
             removePrunedKey(pending);
         }
         journal.removePendingRows(
-                decidedKeys.stream().map(pending -> pending.binding.sequence()).toList());
+                keys.stream().map(pending -> pending.binding.sequence()).toList());
         journal.addOutcomes(outcomes);
         LOGGER.warn(
                 "The validators no longer retain the receipts of key_count={} pending keys",

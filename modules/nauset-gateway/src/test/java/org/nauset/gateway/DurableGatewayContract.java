@@ -312,12 +312,13 @@ abstract class DurableGatewayContract extends StaleJournalContract {
         first.close();
         executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
         startTimeout = Duration.ZERO;
-        // The second start inherits the fence of the first.
-        for (int startIndex = 0; startIndex < 2; startIndex++) {
+        // The first start defers its fence. The second inherits that as signed.
+        for (int minInFlightCount : List.of(1, 200)) {
             DurableGateway gateway = openGateway(getJournal("a"), 0);
             waitUntil(() -> gateway.getStatus().gateway() != null);
-            assertThat(gateway.getStatus().gateway().inFlightCount()).isBetween(200, 256);
+            assertThat(gateway.getStatus().gateway().inFlightCount()).isBetween(minInFlightCount, 256);
             gateway.close();
+            executeSql("a", "UPDATE nauset_gateway SET deferred_end_sequence = 0");
         }
         setBehavior(Behavior.HONEST);
 

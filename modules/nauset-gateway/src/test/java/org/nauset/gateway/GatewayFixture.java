@@ -47,6 +47,7 @@ abstract class GatewayFixture {
     FakeCluster cluster;
     FakeCommittees committees;
     GatewaySettings gatewaySettings = GatewaySettings.DEFAULTS;
+    int maxPendingSpan = MAX_PENDING_SPAN;
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration discoveryTimeout = FakeCluster.TIMEOUT;
     Duration journalTimeout = FakeCluster.TIMEOUT;
@@ -122,6 +123,15 @@ abstract class GatewayFixture {
                 .hasMessageContaining("cannot attribute");
     }
 
+    static void assertUnknownOutcome(DurableGateway gateway, int index) {
+        String key = "k" + index;
+        for (CompletableFuture<DurableSubmission> reply :
+                List.of(gateway.find(key), gateway.cancel(key), gateway.submit(key, createPayload(index)))) {
+            assertRefused(reply, ErrorCode.PRUNED);
+            assertThatThrownBy(() -> waitForResult(reply)).hasMessageContaining("another copy of the journal");
+        }
+    }
+
     static void assertRefused(CompletableFuture<?> reply, ErrorCode expectedCode) {
         assertThatThrownBy(() -> waitForResult(reply))
                 .isInstanceOfSatisfying(
@@ -150,7 +160,7 @@ abstract class GatewayFixture {
                 journal,
                 committees,
                 new SessionContext.Limits(
-                        MAX_PENDING_SPAN,
+                        maxPendingSpan,
                         MIN_RESERVED_COUNT,
                         discoveryTimeout,
                         journalTimeout,

@@ -81,6 +81,8 @@ class SqliteGatewayTest extends DurableGatewayContract {
                     .join());
 
             cluster.getValidators().stream().skip(1).forEach(FakeValidator::crash);
+            FakeCluster.waitUntil(
+                    () -> cluster.getValidators().stream().skip(1).noneMatch(FakeValidator::hasConnections));
             assertRefused(gateway.submit("k", payload), ErrorCode.UNAVAILABLE);
         }
     }
@@ -131,6 +133,9 @@ class SqliteGatewayTest extends DurableGatewayContract {
         setBehavior(Behavior.HONEST);
         FakeCluster.waitUntil(() -> instances.stream()
                 .noneMatch(instance -> instance.getStatus().phase() == DurableStatus.Phase.RECOVERING));
+        // The instance with the earlier fence stops only when the receipts of the later one reach it.
+        FakeCluster.waitUntil(() -> instances.stream()
+                .anyMatch(instance -> !instance.getStatus().detail().equals("this instance holds the journal")));
 
         // With equal fences and equal first keys, two instances would have equal receipts.
         setBehavior(Behavior.CENSOR);
@@ -351,26 +356,152 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a fence that exceeds the sequence window has no marker",
-            withExceptions = ClientException.class)
+    void journalThatWasKilledAtTheGapLimitKeepsItsPendingKeysAfterPruning() throws Exception {
+        long tagSequence = leaveKeyWithDelayedTag();
+        cluster.getLedger().isAtGapLimit = true;
+        DurableGateway second = openFencingGateway("a");
+        // Any number in flight besides the marker and the key's tag belongs to the rest of the fence.
+        FakeCluster.waitUntil(() -> second.getStatus().detail().contains("limit of sequence gaps")
+                || second.getStatus().gateway().inFlightCount() > 2);
+        setBehavior(Behavior.WITHHOLD);
+        cluster.getLedger().isAtGapLimit = false;
+        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() > tagSequence);
+        endCensorship(second);
+
+        assertKeysArePaidAfterPruning(tagSequence);
+    }
+
+    @Test
     void journalThatWasKilledDuringALongFenceKeepsItsPendingKeysAfterPruning() throws Exception {
         committees.sequenceWindow = 256;
-        DurableGateway first = openActiveGateway("a");
-        long firstSequence = cluster.getLedger().getEntries().size();
-        cluster.getLedger().delayedSequences = sequence -> sequence == firstSequence;
-        submitKeys(first, 0, 1);
-        first.close();
+        long tagSequence = leaveKeyWithDelayedTag();
         executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
         setBehavior(Behavior.WITHHOLD);
         DurableGateway second = openFencingGateway("a");
-        waitForEntry(firstSequence + 2);
+        int signedFenceCount = second.getStatus().gateway().inFlightCount() - 1;
+        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() >= tagSequence + signedFenceCount);
         endCensorship(second);
+
+        assertKeysArePaidAfterPruning(tagSequence);
+    }
+
+    /** The tag names a number above the fence, under which a validator may still hold the key's instruction. */
+    @Test
+    void prunedKeyTagUnderTheFirstNumberOfAFenceAtTheGapLimitRefusesUnknownKeys() throws Exception {
+        cluster.getLedger().isAtGapLimit = true;
+        cluster.getLedger().delayedSequences = sequence -> sequence < MIN_RESERVED_COUNT;
+        queueEntry(EntryKind.CANCELLATION, 0, createKeyTag(Tags.Kind.KEY_IN_RUN_OF_16, "k0"));
+        DurableGateway gateway = openFencingGateway("a");
+        FakeCluster.waitUntil(() -> gateway.getStatus().gateway().inFlightCount() > 1);
+        closeConnections(gateway);
+        cluster.getLedger().delayedSequences = sequence -> sequence == 0;
+        // This entry follows the queued envelopes of the fence, which are skipped above the open number 0.
+        FakeCluster.waitForOutcome(cluster.openGateway(1).cancel(0));
         cluster.getLedger().delayedSequences = sequence -> false;
-        waitForEntry(firstSequence);
+        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() == 2);
         pruneHistory();
 
-        assertThat(waitForOutcome(openActiveGateway("a").find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
+        assertAmbiguous(openActiveGateway("a"), 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fenceThatStartedDuringAStalledReplayHidesNoPaymentAfterPruning(boolean hasLostPayment) throws Exception {
+        interruptFence("a");
+        orderCancellation(MIN_RESERVED_COUNT);
+        if (hasLostPayment) {
+            orderEntry(EntryKind.CANCELLATION, 0, createKeyTag(Tags.Kind.KEY, "k0"));
+            orderEntry(EntryKind.INSTRUCTION, 1, createPayload(0));
+        }
+        int entryCount = cluster.getLedger().getEntries().size();
+        setBehavior(Behavior.WITHHOLD);
+        DurableGateway stalled = openFencingGateway("a");
+        waitForEntry(2 * MIN_RESERVED_COUNT + 1);
+        endCensorship(stalled);
+        assertThat(cluster.getLedger().getEntries()).hasSize(entryCount + 1);
+        pruneHistory();
+
+        DurableGateway gateway = openActiveGateway("a");
+        if (hasLostPayment) {
+            assertAmbiguous(gateway, 0);
+        } else {
+            payKeys(gateway, 0, 1);
+        }
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void fenceAfterABacklogFitsTheSequenceWindow() throws Exception {
+        committees.sequenceWindow = 256;
+        maxPendingSpan = 1024;
+        int keyCount = 100;
+        DurableGateway first = openActiveGateway("a");
+        cluster.getLedger().delayedSequences = sequence -> true;
+        submitKeys(first, 0, keyCount);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        first.drain(FakeCluster.TIMEOUT);
+        interruptFenceAfterItsMarker(cluster.getLedger().getEntries().size());
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, keyCount + 1);
+        assertOrderedOnce(keyCount + 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "another copy's fence can end between the marker and the end of a fence beyond the sequence window",
+            withExceptions = CompletionException.class)
+    void journalThatWasKilledDuringALongFenceAcceptsNewKeysAfterPruning() throws Exception {
+        committees.sequenceWindow = 256;
+        openActiveGateway("a").close();
+        executeSql("a", "UPDATE nauset_gateway SET reserved_end_sequence = 600");
+        long firstSequence = cluster.getLedger().getEntries().size();
+        // Unlike a real validator, the fake ledger would order the fence's last number beyond this window.
+        cluster.getLedger().delayedSequences =
+                sequence -> sequence == firstSequence || sequence >= firstSequence + committees.sequenceWindow;
+        DurableGateway gateway = openFencingGateway("a");
+        waitForEntry(firstSequence + 1);
+        closeConnections(gateway);
+        cluster.getLedger().delayedSequences = sequence -> sequence != firstSequence;
+        orderCancellation(firstSequence);
+        pruneHistory();
+        cluster.getLedger().delayedSequences = sequence -> false;
+
+        payKeys(openActiveGateway("a"), 0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyThatWasPendingBelowAPrunedFenceHasAnUnknownOutcomeUnlessItsInstructionWins(boolean isWithheld)
+            throws Exception {
+        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        long keySequence = submitKeys(first, 0, 1).get(0).sequence();
+        closeConnections(first);
+        interruptFence("a");
+        orderCancellation(keySequence + 1);
+        pruneHistory();
+        cluster.getLedger().delayedSequences = sequence -> sequence == keySequence;
+        if (isWithheld) {
+            queueEntry(EntryKind.INSTRUCTION, keySequence, createPayload(0));
+        }
+
+        setBehavior(Behavior.CENSOR);
+        DurableGateway second = openFencingGateway("a");
+        FakeCluster.waitUntil(() -> second.getStatus().pendingCount() == 0);
+        endCensorship(second);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        DurableGateway third = openActiveGateway("a");
+
+        if (isWithheld) {
+            assertThat(waitForOutcome(third.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
+        } else {
+            assertUnknownOutcome(third, 0);
+        }
+        assertRefused(third.find("k1"), ErrorCode.NOT_FOUND);
+        assertThat(cluster.getLedger().getEntries()).anyMatch(entry -> entry.sequence() == keySequence);
+        assertOrderedOnce(isWithheld ? 1 : 0);
     }
 
     @ParameterizedTest
@@ -466,7 +597,28 @@ class SqliteGatewayTest extends DurableGatewayContract {
         payKeys(first, 0, 1);
     }
 
-    /** Leaves the new journal "a" without the receipt of lastSequence, which becomes final after the instance has stopped. */
+    /** Leaves the key "k0" pending in the new journal "a", and returns the number of its tag. */
+    private long leaveKeyWithDelayedTag() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        long tagSequence = cluster.getLedger().getEntries().size();
+        cluster.getLedger().delayedSequences = sequence -> sequence == tagSequence;
+        submitKeys(gateway, 0, 1);
+        closeConnections(gateway);
+        return tagSequence;
+    }
+
+    private void assertKeysArePaidAfterPruning(long tagSequence) throws Exception {
+        cluster.getLedger().delayedSequences = sequence -> false;
+        orderEntry(EntryKind.CANCELLATION, tagSequence, createKeyTag(Tags.Kind.KEY, "k0"));
+        pruneHistory();
+
+        DurableGateway gateway = openActiveGateway("a");
+        assertThat(waitForOutcome(gateway.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
+        payKeys(gateway, 1, 1);
+        assertOrderedOnce(2);
+    }
+
+    /** Leaves the journal "a" without the receipt of lastSequence, which becomes final after the instance has stopped. */
     private void interruptFenceAfterItsMarker(long lastSequence) throws Exception {
         cluster.getLedger().delayedSequences = sequence -> sequence == lastSequence;
         DurableGateway gateway = openFencingGateway("a");

@@ -696,7 +696,9 @@ abstract class StaleJournalContract extends GatewayFixture {
         second.close();
         pruneHistory();
 
-        assertAmbiguous(openActiveGateway("a"), MAX_KEY_COUNT - 1);
+        DurableGateway third = openActiveGateway("a");
+        IntStream.range(0, MAX_KEY_COUNT).forEach(index -> assertUnknownOutcome(third, index));
+        assertAmbiguous(third, MAX_KEY_COUNT);
         assertThat(listOrderedPayloads()).hasSize(1);
     }
 

@@ -17,12 +17,12 @@ move another copy's shorter fence beyond this one.
 **What stays open.** Without tags, a lost instance's instruction needs no earlier entry. A validator can hold it, and order it just before the
 fence's cancellation of its number, whenever that is sent. If the instance stops then, its journal and all that validators retain are the same as after a
 harmless cancellation, so no rule accepts the one without paying the other again. The same refusal remains, with tags, if the instance stops after
-it has signed the whole fence because a validator refused its marker at the limit of gaps, or the fence exceeds the sequence window. The pending keys are then
-forgotten too. A first version abandoned any marker after 2 s. An independent tester (a model) showed on real processes that each partition, and the
+it has signed the whole fence because a validator refused its marker at the limit of gaps, or the fence exceeds the sequence window. The
+[pending keys are kept](bug-pruned-fence-forgets-keys.md). A first version abandoned any marker after 2 s. An independent tester (a model) showed on real processes that each partition, and the
 wait for PRUNED itself, took longer. The tests' long timeout had hidden that, and is now zero.
 
 **Test.** `SqliteGatewayTest.journalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning` ordered a number that the instance no longer signs at that
 point, so it now stops a real fence. See also `...DuringItsMarker...` and `prunedPaymentThatFollowedTheMarkerRefusesUnknownKeys`.
-`...DuringAFenceWithoutTags...`, `...AtTheGapLimit...` and `...DuringALongFence...` are expected to fail.
+`...DuringAFenceWithoutTags...`, `...AtTheGapLimitAcceptsNewKeys...` and `...DuringALongFenceAcceptsNewKeys...` are expected to fail.
 
 **Cost.** One more receipt latency at each start and takeover, and one column.

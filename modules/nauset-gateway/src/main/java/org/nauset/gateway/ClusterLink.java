@@ -146,6 +146,10 @@ final class ClusterLink implements AutoCloseable {
                 sendFence(opened, knownHistory, fenceTag, fence.getOpenMarkerSequences());
             }
         } catch (ClientException error) {
+            if (error.getCode() == ErrorCode.BEYOND_WINDOW && knownHistory.equals(HistoryDiscovery.REVOKED_HISTORY)) {
+                // A revoked key needs no fence, and skips the numbers that would advance its window.
+                return;
+            }
             // The limits have changed since the rows were checked. The next session checks them again.
             recordFailure(
                     error.getCode() == ErrorCode.MALFORMED

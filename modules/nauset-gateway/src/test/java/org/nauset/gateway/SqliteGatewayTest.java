@@ -27,7 +27,10 @@ import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Outcome;
+import org.nauset.gateway.internal.journal.Database;
+import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -394,11 +397,8 @@ class SqliteGatewayTest extends DurableGatewayContract {
         DurableGateway gateway = openFencingGateway("a");
         FakeCluster.waitUntil(() -> gateway.getStatus().gateway().inFlightCount() > 1);
         closeConnections(gateway);
-        cluster.getLedger().delayedSequences = sequence -> sequence == 0;
-        // This entry follows the queued envelopes of the fence, which are skipped above the open number 0.
-        FakeCluster.waitForOutcome(cluster.openGateway(1).cancel(0));
         cluster.getLedger().delayedSequences = sequence -> false;
-        FakeCluster.waitUntil(() -> cluster.getLedger().getEntries().size() == 2);
+        waitForEntry(0);
         pruneHistory();
 
         assertAmbiguous(openActiveGateway("a"), 0);
@@ -428,6 +428,27 @@ class SqliteGatewayTest extends DurableGatewayContract {
             payKeys(gateway, 0, 1);
         }
         assertOrderedOnce(1);
+    }
+
+    @Test
+    void fenceOfARevokedKeyMayGrowBeyondTheSequenceWindow() throws Exception {
+        // Without receipts, takeReceipts throws every recorded failure.
+        setBehavior(Behavior.SILENT);
+        SessionContext context = createContext(getJournal("a"), cluster.getGatewayCredentials(0));
+        try (Database database = getJournal("a").opener.openDatabase(Digest.ZERO)) {
+            Journal journal = context.openJournal(database, true, () -> {});
+            Fence fence = new Fence(context, journal);
+            try (ClusterLink link = new ClusterLink(context, journal.getCounters(), new PendingTable(), () -> {})) {
+                fence.startFence(HistoryDiscovery.REVOKED_HISTORY);
+                assertThat(fence.abandonLateMarker()).isTrue();
+                for (long windowCount = 2; windowCount <= 3; windowCount++) {
+                    journal.extendFence(windowCount * committees.sequenceWindow);
+                    link.sendChanges(HistoryDiscovery.REVOKED_HISTORY, fence, /* signableEndSequence= */ 0);
+                }
+
+                assertThat(link.takeReceipts(1)).isEmpty();
+            }
+        }
     }
 
     @Test

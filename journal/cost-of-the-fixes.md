@@ -52,4 +52,4 @@ Alternately with `cbb17fb`, 15 s per load. Each commit ran its own load generato
 | `34a88660`, SQLite | Not recorded | 491, 580, 601 |
 
 The whole benchmark used 22% more CPU time at `34a88660`. [The manual](../docs/performance.md#http-gateway-and-export) has the runs of `ea1af7fc`. In its failed
-run only the end of the output was kept, so the cause is unknown.
+run only the end of the output was kept, so the cause was [reproduced separately](bug-overloaded-http-gateway-drops-requests.md).

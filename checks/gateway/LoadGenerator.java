@@ -1,4 +1,5 @@
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
@@ -12,10 +13,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -39,17 +43,31 @@ public final class LoadGenerator {
     private static final int PAYLOAD_BYTES = 300;
     private static final Pattern RETRIED_BODY = Pattern.compile("\"(status|error)\":\"(pending|overloaded|unavailable)\"");
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    /** The gateway's limit. A further payment waits, which counts as latency, instead of exhausting the file descriptors. */
+    private static final int MAX_CONNECTION_COUNT = 16_384;
+
     private static final long FAILED = Long.MAX_VALUE;
 
-    record Summary(long finalCount, long measuredFailureCount, double p50Millis, double p99Millis, double maxMillis) {}
+    record Summary(
+            long finalCount,
+            long measuredFailureCount,
+            Map<String, Long> failureCountsByCause,
+            double p50Millis,
+            double p99Millis,
+            double maxMillis) {}
 
-    /** The sender's future tells whether the payment is final. */
-    record Load(Function<String, CompletableFuture<Boolean>> sender, long[] latencyNanos) {
+    /** The sender's future fails unless the payment is final. */
+    record Load(Function<String, CompletableFuture<Void>> sender, long[] latencyNanos, Map<String, Long> failureCountsByCause) {
+        Load(Function<String, CompletableFuture<Void>> sender, int totalCount) {
+            this(sender, new long[totalCount], new ConcurrentHashMap<>());
+        }
+
         Summary summarizeLatencies(int warmupCount) {
             long[] measured = Arrays.stream(latencyNanos).skip(warmupCount).sorted().toArray();
             return new Summary(
                     Arrays.stream(latencyNanos).filter(nanos -> nanos != FAILED).count(),
                     Arrays.stream(measured).filter(nanos -> nanos == FAILED).count(),
+                    failureCountsByCause,
                     measured[measured.length / 2] / 100_000 / 10.0,
                     measured[measured.length / 100 * 99] / 100_000 / 10.0,
                     measured[measured.length - 1] / 100_000 / 10.0);
@@ -57,20 +75,31 @@ public final class LoadGenerator {
     }
 
     /** One request at a time per connection, on a virtual thread. It needs a fraction of a general client's CPU time. */
-    record HttpSender(int port, String token, Deque<Connection> idleConnections) {
-        record Connection(Socket socket, BufferedReader reader) {}
+    record HttpSender(int port, String token, Deque<Connection> idleConnections, Semaphore connectionPermits) {
+        record Connection(Socket socket, BufferedReader reader) {
+            String readLine() throws IOException {
+                String line = reader.readLine();
+                if (line == null) {
+                    throw new EOFException("the gateway has closed the connection without a response");
+                }
+                return line;
+            }
+        }
 
         /** Repeats the request after 202, 429 and 503, as a caller must. */
-        boolean sendPayment(String key) {
+        void sendPayment(String key) {
             String body = sendRequest(key);
             while (RETRIED_BODY.matcher(body).find()) {
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
                 body = sendRequest(key);
             }
-            return body.contains("\"status\":\"final\"");
+            if (!body.contains("\"status\":\"final\"")) {
+                throw new IllegalStateException(body.replace(key, "KEY"));
+            }
         }
 
         private String sendRequest(String key) {
+            connectionPermits.acquireUninterruptibly();
             try {
                 Connection connection = idleConnections.pollFirst();
                 if (connection == null) {
@@ -82,10 +111,10 @@ public final class LoadGenerator {
                         + "Authorization: Bearer " + token + "\r\nContent-Length: " + PAYLOAD_BYTES + "\r\n\r\n";
                 connection.socket.getOutputStream().write((request + createPayload(key)).getBytes(StandardCharsets.UTF_8));
                 boolean isPersistent = true;
-                for (String line = connection.reader.readLine(); !line.isEmpty(); line = connection.reader.readLine()) {
+                for (String line = connection.readLine(); !line.isEmpty(); line = connection.readLine()) {
                     isPersistent &= !line.equals("Connection: close");
                 }
-                String body = connection.reader.readLine();
+                String body = connection.readLine();
                 if (isPersistent) {
                     idleConnections.addFirst(connection);
                 } else {
@@ -94,22 +123,25 @@ public final class LoadGenerator {
                 return body;
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
+            } finally {
+                connectionPermits.release();
             }
         }
     }
 
     public static void main(String[] arguments) throws Exception {
         HttpSender http = new HttpSender(
-                Integer.parseInt(arguments[0]), Files.readString(Path.of(arguments[1])), new ConcurrentLinkedDeque<>());
+                Integer.parseInt(arguments[0]),
+                Files.readString(Path.of(arguments[1])),
+                new ConcurrentLinkedDeque<>(),
+                new Semaphore(MAX_CONNECTION_COUNT));
         int rate = Integer.parseInt(arguments[2]);
         int warmupCount = rate * Integer.parseInt(arguments[3]);
         int totalCount = warmupCount + rate * Integer.parseInt(arguments[4]);
         List<Load> loads = new ArrayList<>();
-        loads.add(new Load(
-                key -> CompletableFuture.supplyAsync(() -> http.sendPayment(key), Thread::startVirtualThread),
-                new long[totalCount]));
+        loads.add(new Load(key -> CompletableFuture.runAsync(() -> http.sendPayment(key), Thread::startVirtualThread), totalCount));
         if (arguments.length > 5) {
-            loads.add(new Load(openPlainSender(ClientConfig.read(Path.of(arguments[5]))), new long[totalCount]));
+            loads.add(new Load(openPlainSender(ClientConfig.read(Path.of(arguments[5]))), totalCount));
         }
         CountDownLatch remainingCount = new CountDownLatch(loads.size() * totalCount);
         long startNanos = System.nanoTime();
@@ -120,8 +152,11 @@ public final class LoadGenerator {
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
             for (Load load : loads) {
-                load.sender.apply(UUID.randomUUID().toString()).whenComplete((isFinal, failure) -> {
-                    load.latencyNanos[index] = failure == null && isFinal ? System.nanoTime() - dueNanos : FAILED;
+                load.sender.apply(UUID.randomUUID().toString()).whenComplete((result, failure) -> {
+                    load.latencyNanos[index] = failure == null ? System.nanoTime() - dueNanos : FAILED;
+                    if (failure != null) {
+                        load.failureCountsByCause.merge(failure.getCause().toString().replaceAll("[0-9]+", "N"), 1L, Long::sum);
+                    }
                     remainingCount.countDown();
                 });
             }
@@ -130,14 +165,18 @@ public final class LoadGenerator {
         loads.forEach(load -> System.out.println(JsonDocuments.formatDocument(load.summarizeLatencies(warmupCount), false)));
     }
 
-    private static Function<String, CompletableFuture<Boolean>> openPlainSender(ClientConfig config) {
+    private static Function<String, CompletableFuture<Void>> openPlainSender(ClientConfig config) {
         ClientContext context = ClientContext.open(config);
         Credentials credentials = config.readCredentials(CallerRole.GATEWAY);
         GatewayStart start = GatewayStart.discover(context, credentials, Duration.ofSeconds(30));
         Gateway gateway = Gateway.open(context, credentials, GatewaySettings.fromConfig(config), start, receipt -> {});
         return key -> CompletableFuture.completedFuture(createPayload(key).getBytes(StandardCharsets.UTF_8))
                 .thenCompose(payload -> gateway.submit(Bytes.wrap(payload)).outcome())
-                .thenApply(outcome -> outcome.status() == Outcome.Status.FINAL);
+                .thenAccept(outcome -> {
+                    if (outcome.status() != Outcome.Status.FINAL) {
+                        throw new IllegalStateException("status=" + outcome.status());
+                    }
+                });
     }
 
     private static String createPayload(String key) {

@@ -73,14 +73,17 @@ final class GatewayServer implements AutoCloseable {
         http.addCustomizer(new SecureRequestCustomizer(false));
         // Each connection would otherwise keep a header cache of about 100 KB.
         http.setHeaderCacheSize(0);
-        connector = new ServerConnector(
-                server, tlsFiles == null ? null : loadTlsFiles(tlsFiles), new HttpConnectionFactory(http));
+        NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(maxConnectionCount, server);
+        connector = new GatewayConnector(
+                server,
+                tlsFiles == null ? null : loadTlsFiles(tlsFiles),
+                new HttpConnectionFactory(http),
+                connectionLimit);
         connector.setHost(resolved.getAddress().getHostAddress());
         connector.setPort(address.port());
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
         connector.setAcceptQueueSize(maxConnectionCount);
         server.addConnector(connector);
-        NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(maxConnectionCount, server);
         server.addBean(connectionLimit);
         connector.addEventListener(new Connection.Listener() {
             @Override
@@ -107,6 +110,12 @@ final class GatewayServer implements AutoCloseable {
                 if (connector.getConnectedEndPoints().size() > maxPersistentCount) {
                     response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
                     request.setAttribute(CROWDED_ATTRIBUTE, true);
+                } else {
+                    // The caller may reuse the connection, even if it was opened with CROWDED_IDLE_TIMEOUT.
+                    request.getConnectionMetaData()
+                            .getConnection()
+                            .getEndPoint()
+                            .setIdleTimeout(IDLE_TIMEOUT.toMillis());
                 }
                 // A request that waits for its outcome is not idle.
                 request.addIdleTimeoutListener(timeout -> false);

@@ -41,6 +41,17 @@ public final class EpochChain {
                 Stream.concat(proofs.stream(), Stream.of(proof)).toList());
     }
 
+    /** Appends those of the caller's verified, consecutive proofs that start an unknown epoch. */
+    public EpochChain appendLaterEpochs(List<EpochProof> trustedProofs) {
+        EpochChain chain = this;
+        for (EpochProof proof : trustedProofs) {
+            if (proof.getEpochNumber() >= epochs.size()) {
+                chain = chain.appendTrusted(proof);
+            }
+        }
+        return chain;
+    }
+
     public Epoch getNewest() {
         return epochs.get(epochs.size() - 1);
     }

@@ -72,7 +72,7 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
             }
         }
         throw new CertificateException(
-                "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; its validator key may have been replaced, it may have been made for another cluster's genesis file, or the genesis file was edited"
+                "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; its validator key may have been replaced in an epoch that epoch_file lacks (see `nauset reconfigure status --export-epochs`), it may have been made for another cluster's genesis file, or the genesis file was edited"
                         .formatted(validatorIndex, context.clusterId()));
     }
 

@@ -66,7 +66,7 @@ class ValidatorTrustManagerTest {
     void rejectsAnEndorsementByAnotherKeyOrForAnotherCluster() {
         assertThatThrownBy(() -> anyValidator.checkCertificate(
                         generateIdentity(context, 1, 2).getCertificate()))
-                .hasMessageContaining("not endorsed");
+                .hasMessageContainingAll("not endorsed", "epoch_file");
         assertThatThrownBy(() -> anyValidator.checkCertificate(
                         generateIdentity(context, 4, 2).getCertificate()))
                 .hasMessageContaining("validatorIndex=4");

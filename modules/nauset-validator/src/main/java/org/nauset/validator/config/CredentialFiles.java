@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.epoch.StoredProofs;
@@ -56,8 +55,9 @@ record CredentialFiles(
                 .map(epochKeyDirectory::resolve)
                 .filter(Files::exists)
                 .forEach(CredentialFiles::checkPermissions);
-        SigningKey replacementKey =
-                Files.exists(validatorKeyFile) ? null : findReplacementKey(genesis, validatorIndex, store);
+        SigningKey replacementKey = Files.notExists(validatorKeyFile)
+                ? loadReplacementKey(genesis, validatorIndex, store, importedProofs)
+                : null;
         SigningKey validatorKey =
                 replacementKey != null ? replacementKey : readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
         Bytes publicKey = Bytes.wrap(validatorKey.getPublicKey());
@@ -91,12 +91,22 @@ record CredentialFiles(
     }
 
     /** The stored key that the newest known epoch lists. The operator may then destroy validator_key_file. */
-    private @Nullable SigningKey findReplacementKey(Genesis genesis, int validatorIndex, SecretStore store) {
+    private SigningKey loadReplacementKey(
+            Genesis genesis, int validatorIndex, SecretStore store, List<EpochProof> importedProofs) {
         SignatureSchemes schemes = new NativeSignatureSchemes();
         try {
-            Member member =
-                    new StoredProofs(genesis, store, schemes).getChain().findMember(validatorIndex, Integer.MAX_VALUE);
-            return member == null ? null : EpochSecrets.findStoredKey(store, schemes, member.validatorPublicKey());
+            Member member = new StoredProofs(genesis, store, schemes)
+                    .getChain()
+                    .appendLaterEpochs(importedProofs)
+                    .findMember(validatorIndex, Integer.MAX_VALUE);
+            SigningKey key =
+                    member == null ? null : EpochSecrets.findStoredKey(store, schemes, member.validatorPublicKey());
+            if (key == null) {
+                throw new ConfigException(
+                        validatorKeyFile,
+                        "no such file or directory. If a change has replaced this key, restore epoch_key_directory, or supply the epochs.json of `nauset reconfigure status --export-epochs`");
+            }
+            return key;
         } catch (MalformedException exception) {
             throw new ConfigException(epochKeyDirectory, String.valueOf(exception.getMessage()), exception);
         }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.Proposal;
@@ -148,8 +149,9 @@ class ValidatorConfigTest {
         assertThat(ValidatorConfig.read(file).credentials().genesisShares()).isNull();
     }
 
-    @Test
-    void needsNoReplacedValidatorKey() throws IOException, CertificateException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void needsNoReplacedValidatorKey(boolean isProofImported) throws IOException, CertificateException {
         Path file = TestConfigFiles.writeValidator(directory, SampleChange.CLUSTER, 1, "");
         DirectorySecretStore store = new DirectorySecretStore(directory.resolve("keys/epochs"));
         Bytes publicKey =
@@ -161,12 +163,14 @@ class ValidatorConfigTest {
         assertThatThrownBy(() -> ValidatorConfig.read(file)).hasMessageContaining("validator.key: no such file");
 
         Member member = SampleChange.EPOCH.committee().members().get(1);
-        store.writeSecret(
-                "proof-1",
-                createProof(new ProposalBuilder(SampleChange.EPOCH.committee(), 0)
-                                .putMember(member.withKeys(publicKey, member.memberPublicKey()))
-                                .build())
-                        .encode());
+        Proposal proposal = new ProposalBuilder(SampleChange.EPOCH.committee(), 0)
+                .putMember(member.withKeys(publicKey, member.memberPublicKey()))
+                .build();
+        if (isProofImported) {
+            writeEpochFile(proposal);
+        } else {
+            store.writeSecret("proof-1", createProof(proposal).encode());
+        }
 
         X509Certificate certificate =
                 ValidatorConfig.read(file).credentials().tlsIdentity().getCertificate();

@@ -16,3 +16,14 @@ altogether was rejected: the only peers that qualify may all have been tried.
 liar served 30 snapshots.
 
 **Cost.** A second snapshot may come from a slower peer than the first. Each of f liars still gets one turn per rotation.
+
+## Two remainders, found by testers (models) of that fix
+
+| Symptom | Cause | Fix | Test in `ByzantineSourceTest` |
+|---|---|---|---|
+| A pause of 15.6 s with 5 liars of 16 | The order of the rotation was predictable, and padding held each request for its 3 s timeout | `SnapshotRotation` draws every source but the first at random, also for `OtherEpochSync` | `liarsAtConsecutiveIndexesDoNotEachHoldTheSnapshotDownload`: 15.4 s before, and 9.4 s with its seed, which draws two more liars |
+| A pause of 26 s with 2 liars of 7, without retention | Honest peers with open block downloads were no candidates, so the tried liars qualified again | The request waits for a busy untried peer | `triedLiarGetsNoSnapshotRequestWhileUntriedPeersServeBlocks` |
+
+**Open.** Each liar that is asked still costs 3 s, or more with several chunks. By calculation, fewer than 0.5 liars follow
+the first on average if all peers are candidates. Concurrent downloads could remove the wait, but would divide a slow link,
+and were not tried. `catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload` is expected to fail.

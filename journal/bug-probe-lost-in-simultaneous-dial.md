@@ -16,7 +16,8 @@ event loop runs the close. A write that completed in that interval took the next
 frames sent after `handlePeerConnected` for the successor. No later report followed, so the core had to wait for a periodic
 status or a timeout. It was not observed in a cluster. The queue now gives no frame to a closed connection.
 
-**Tests.** `PeerTransportTest.reportsANewConnectionToTheSenderAfterEveryLossInASimultaneousDial` delays the preferred dial.
+**Tests.** `PeerTransportTest.exchangesMessagesWhileASimultaneousDialReplacesTheConnection` delays the preferred dial; with the old
+helper it failed in 2 of 3 runs. `PeerInputTest.reportsEveryReplacementOfAConnection` covers the report without timing.
 `FramingTest.replacedConnectionLeavesLaterFramesToItsSuccessor` covers the writer.
 
 **Cost.** One volatile read per frame.

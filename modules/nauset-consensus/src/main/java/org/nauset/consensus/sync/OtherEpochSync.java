@@ -1,6 +1,5 @@
 package org.nauset.consensus.sync;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -32,7 +31,7 @@ public final class OtherEpochSync {
     private final BlockDownloads blockDownloads;
     private final SnapshotDownloads snapshotDownloads;
     private final Backfill backfill;
-    private final BitSet triedSnapshotSources = new BitSet();
+    private final SnapshotRotation snapshotRotation;
     private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
     private long nextPollMillis = Long.MIN_VALUE;
 
@@ -43,6 +42,7 @@ public final class OtherEpochSync {
         reports = new HistoryReports(context);
         sources = new SyncSources(context, peerHeights);
         blockDownloads = new BlockDownloads(context, sources, this::handleBlocks);
+        snapshotRotation = new SnapshotRotation(context);
         snapshotDownloads = new SnapshotDownloads(context, sources, chain);
         backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);
     }
@@ -116,15 +116,13 @@ public final class OtherEpochSync {
         if (peerHeights.getConfirmedHeight() < startHeight) {
             return;
         }
-        if (triedSnapshotSources.cardinality() > getCommittee().getFaultBound()) {
-            triedSnapshotSources.clear();
-        }
-        for (SyncSources.Candidate candidate : sources.listCandidates()) {
-            if (candidate.status().snapshotHeight() >= startHeight && !triedSnapshotSources.get(candidate.peer())) {
-                triedSnapshotSources.set(candidate.peer());
-                snapshotDownloads.startDownload(candidate.peer());
-                return;
-            }
+        int source = snapshotRotation.selectSource(sources.listCandidates().stream()
+                .filter(candidate -> candidate.status().snapshotHeight() >= startHeight
+                        && !snapshotRotation.isTried(candidate.peer()))
+                .toList());
+        if (source != SnapshotRotation.NO_SOURCE) {
+            snapshotRotation.recordRequest(source);
+            snapshotDownloads.startDownload(source);
         }
     }
 

@@ -1,7 +1,5 @@
 package org.nauset.consensus.sync;
 
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,6 +8,7 @@ import java.util.stream.LongStream;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.TaskRunner.Priority;
@@ -110,8 +109,7 @@ public final class Synchronizer {
     private final SnapshotDownloads snapshotDownloads;
     private final Backfill backfill;
     private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
-    /** The peers asked for a snapshot. It is cleared when they exceed f, and so include an honest one. */
-    private final BitSet triedSnapshotSources = new BitSet();
+    private final SnapshotRotation snapshotRotation;
 
     private final HeightProgress clusterProgress = new HeightProgress(LAG_BLOCKS, CLUSTER_PROGRESS_MILLIS);
     private final HeightProgress blockProgress = new HeightProgress(1, STALL_MILLIS);
@@ -144,6 +142,7 @@ public final class Synchronizer {
         this.heldUnits = heldUnits;
         sources = new SyncSources(context, peerHeights);
         blockDownloads = new BlockDownloads(context, sources, this::handleDownloadResult);
+        snapshotRotation = new SnapshotRotation(context);
         snapshotDownloads = new SnapshotDownloads(context, sources, chain);
         backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);
     }
@@ -398,22 +397,28 @@ public final class Synchronizer {
         }
     }
 
-    /**
-     * Returns the peer to ask for a snapshot now, or -1. A liar can keep the best rating and claim to have removed any block,
-     * so a tried peer is selected only if no other qualifies.
-     */
+    /** Returns the peer to ask for a snapshot now, or NO_SOURCE. */
     private int selectSnapshotSource(List<Candidate> candidates) {
         if (snapshotDownloads.isRunning(HEDGE_MILLIS)) {
-            return -1;
+            return SnapshotRotation.NO_SOURCE;
         }
-        return candidates.stream()
-                .filter(candidate -> hasRemovedNextBlock(candidate)
-                        || (state == State.AWAITING_SNAPSHOT && hasUsefulSnapshot(candidate))
-                        || isSnapshotRetryDue(candidate))
-                .map(Candidate::peer)
-                .sorted(Comparator.comparing(triedSnapshotSources::get))
-                .findFirst()
-                .orElse(-1);
+        // Honest peers that serve blocks are rarely idle in the poll in which a liar's snapshot request ends.
+        boolean hasBusyUntriedSource = sources.listDownloads(BlockDownload.class).stream()
+                .filter(download -> !download.isBackfill && !snapshotRotation.isTried(download.peer))
+                .anyMatch(download -> {
+                    PeerStatus status = peerHeights.findStatus(download.peer);
+                    return status != null && isSnapshotSource(new Candidate(download.peer, status));
+                });
+        return snapshotRotation.selectSource(candidates.stream()
+                .filter(candidate -> isSnapshotSource(candidate)
+                        && !(hasBusyUntriedSource && snapshotRotation.isTried(candidate.peer())))
+                .toList());
+    }
+
+    private boolean isSnapshotSource(Candidate candidate) {
+        return hasRemovedNextBlock(candidate)
+                || (state == State.AWAITING_SNAPSHOT && hasUsefulSnapshot(candidate))
+                || isSnapshotRetryDue(candidate);
     }
 
     private boolean hasUsefulSnapshot(Candidate candidate) {
@@ -426,18 +431,14 @@ public final class Synchronizer {
     private boolean isSnapshotRetryDue(Candidate candidate) {
         return hasUsefulSnapshot(candidate)
                 && context.getNowMillis() >= snapshotRetryMillis
-                && !triedSnapshotSources.get(candidate.peer());
+                && !snapshotRotation.isTried(candidate.peer());
     }
 
     private void requestSnapshot(Candidate candidate) {
         if (isSnapshotRetryDue(candidate)) {
             snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
         }
-        triedSnapshotSources.set(candidate.peer());
-        if (triedSnapshotSources.cardinality()
-                > context.cluster().getCommittee().getFaultBound()) {
-            triedSnapshotSources.clear();
-        }
+        snapshotRotation.recordRequest(candidate.peer());
         snapshotDownloads.startDownload(candidate.peer());
     }
 

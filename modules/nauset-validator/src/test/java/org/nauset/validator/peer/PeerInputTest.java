@@ -249,6 +249,17 @@ class PeerInputTest {
         assertThat(server.transport.isConnected(1)).isTrue();
     }
 
+    /** The core repeats what the replaced connection may have lost only after this report. */
+    @Test
+    void reportsEveryReplacementOfAConnection() throws Exception {
+        for (int connectionCount = 1; connectionCount <= 3; connectionCount++) {
+            cluster.openLane(1, address, Lane.LIVE);
+            server.pollInputs();
+
+            assertThat(server.connectedPeers).containsOnly(1).hasSize(connectionCount);
+        }
+    }
+
     @Test
     void floodingPeerIsThrottledAndOthersAreNot() throws Exception {
         Node honest = cluster.startNode(2, findFreeAddress(), cluster.addresses);

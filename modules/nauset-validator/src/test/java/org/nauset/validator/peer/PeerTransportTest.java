@@ -134,7 +134,7 @@ class PeerTransportTest {
 
     /** The proxy delays the preferred dial, which then replaces a connection that already carries messages. */
     @Test
-    void reportsANewConnectionToTheSenderAfterEveryLossInASimultaneousDial() throws Exception {
+    void exchangesMessagesWhileASimultaneousDialReplacesTheConnection() throws Exception {
         try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(1), 200)) {
             List<NetworkAddress> addresses = new ArrayList<>(cluster.addresses);
             addresses.set(1, proxy.getAddress());

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
@@ -207,6 +208,93 @@ class ByzantineSourceTest {
 
         assertThat(elapsedSeconds).isLessThanOrEqualTo(5);
         assertThat(cluster.getEventCount("malformed_frames")).isZero();
+    }
+
+    @Test
+    void triedLiarGetsNoSnapshotRequestWhileUntriedPeersServeBlocks() {
+        List<Integer> liarIndexes = List.of(1, 2);
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.gcDepth = 10;
+            script.snapshotInterval = 1000;
+        });
+        // The lag is below one snapshot interval, so block downloads start at once.
+        cluster.waitForHeight(300);
+        cluster.stopValidator(0);
+        cluster.waitForHeight(1000);
+        List<Integer> sources = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof SnapshotRequest) {
+                sources.add(delivery.recipient());
+            }
+        });
+        // Until both have been tried, only the liars' false statuses arrive.
+        cluster.dropDeliveries(delivery -> switch (delivery.message()) {
+            case PeerStatus status
+            when delivery.recipient() == 0 ->
+                liarIndexes.contains(delivery.sender()) ? status.firstRetainedHeight() != 1000 : sources.size() < 2;
+            case SnapshotReply reply -> liarIndexes.contains(delivery.sender()) && reply.checkpoint() != null;
+            default -> false;
+        });
+        cluster.delayDeliveries(delivery -> delivery.message() instanceof BlockReply ? 1300 : 0);
+        cluster.startValidator(0);
+
+        for (int elapsedMillis = 0; elapsedMillis < 12_000; elapsedMillis += 200) {
+            liarIndexes.forEach(peer -> claimRemovedBlocks(cluster, peer, 1000, /* sendsPadding= */ true));
+            cluster.runFor(200);
+        }
+
+        assertThat(sources.stream().takeWhile(liarIndexes::contains)).containsExactlyInAnyOrder(1, 2);
+        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThan(1000);
+    }
+
+    @Test
+    void liarsAtConsecutiveIndexesDoNotEachHoldTheSnapshotDownload() {
+        assertThat(measureCatchUpMillisBesidePaddingLiars()).isLessThan(10_000);
+    }
+
+    @Test
+    @ExpectedToFail("one snapshot download runs at a time, and padding looks like its progress")
+    void catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload() {
+        assertThat(measureCatchUpMillisBesidePaddingLiars()).isLessThan(3000);
+    }
+
+    /** Validators 1 to 5 of 16 send padding instead of a snapshot, and no block arrives, as after retention. */
+    private static long measureCatchUpMillisBesidePaddingLiars() {
+        List<Integer> liarIndexes = List.of(1, 2, 3, 4, 5);
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 16;
+            script.gcDepth = 10;
+            script.snapshotInterval = 10;
+        });
+        cluster.stopValidator(0);
+        cluster.waitForHeight(60);
+        cluster.dropDeliveries(delivery -> switch (delivery.message()) {
+            case PeerStatus status -> delivery.recipient() == 0 && status.firstRetainedHeight() != 40;
+            case SnapshotRequest _ -> liarIndexes.contains(delivery.recipient());
+            default -> false;
+        });
+        cluster.startValidator(0);
+        long elapsedMillis = 0;
+        for (; cluster.getStatus(0).certifiedHeight() < 50 && elapsedMillis < 30_000; elapsedMillis += 200) {
+            // The first statuses are those of the liars.
+            int lastPeer = elapsedMillis == 0 ? liarIndexes.getLast() : 15;
+            for (int peer = 1; peer <= lastPeer; peer++) {
+                claimRemovedBlocks(cluster, peer, 40, liarIndexes.contains(peer));
+            }
+            cluster.runFor(200);
+        }
+        return elapsedMillis;
+    }
+
+    private static void claimRemovedBlocks(
+            ScriptedCluster cluster, int peer, long firstRetainedHeight, boolean sendsPadding) {
+        long height = cluster.getReportedHeight();
+        var port = cluster.simulation.getNetwork().createPort(peer);
+        port.send(0, new PeerStatus(height, height, firstRetainedHeight, 0, new BitSet()));
+        if (sendsPadding) {
+            port.send(0, new SnapshotReply(0, null, Bytes.wrap(new byte[8000])));
+        }
     }
 
     /** Answers every status with a height far ahead, and passes all other messages to responder. */

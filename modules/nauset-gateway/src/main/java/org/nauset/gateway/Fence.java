@@ -38,6 +38,8 @@ final class Fence {
     private final FenceMarker marker;
     private final long sessionStartSequence;
     private final boolean isInheritedFenceSealed;
+    /** The first marker of the earlier sessions that recorded none; 0 without one. */
+    private final long inheritedMarkerSequence;
     /** Null until the start; empty before protocol version 3. */
     private @Nullable Bytes tag;
 
@@ -54,6 +56,7 @@ final class Fence {
         marker = new FenceMarker(counters);
         sessionStartSequence = counters.nextSequence;
         isInheritedFenceSealed = counters.sealedEndSequence >= counters.fenceEndSequence;
+        inheritedMarkerSequence = counters.deferredEndSequence;
     }
 
     void startFence(GatewayStart history) {
@@ -89,6 +92,14 @@ final class Fence {
         marker.abandonMarker();
         journal.markChanged();
         return true;
+    }
+
+    /** After pruning, a newer copy of the journal can tell only the first marker from its own, so that one must be final. */
+    boolean canSealFence(GatewayStart history) {
+        return isTagFinal
+                && (isInheritedFenceSealed
+                        || (inheritedMarkerSequence != 0
+                                && HistoryDiscovery.isFinal(inheritedMarkerSequence, history)));
     }
 
     /** Records that every open number of the fence gets a cancellation, unless a foreign entry has preceded. */

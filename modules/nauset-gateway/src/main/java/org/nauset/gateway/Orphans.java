@@ -20,12 +20,19 @@ import org.nauset.protocol.envelope.EntryKind;
 
 /** Matches the unknown keys of one batch to the receipts whose rows the journal has lost. */
 final class Orphans {
+    /** A shorter scan is repeated, which keeps the cache far smaller than the orphans. */
+    private static final int MIN_CACHED_ORPHAN_COUNT = 8;
+
     private final Journal journal;
     private final Digest gatewayId;
     /** Those of the submissions' payload and tag digests that an orphan has. */
     private final Set<Digest> presentDigests;
+    /** By payload digest, the number from which no orphan lacks a tag. An active session adds no orphan, so that stays true. */
+    private final Map<Digest, Long> taggedStartSequences;
 
-    Orphans(Journal journal, Digest gatewayId, List<Request> submissions) throws SQLException {
+    Orphans(Journal journal, Digest gatewayId, List<Request> submissions, Map<Digest, Long> taggedStartSequences)
+            throws SQLException {
+        this.taggedStartSequences = taggedStartSequences;
         this.journal = journal;
         this.gatewayId = gatewayId;
         List<Digest> digests = new ArrayList<>();
@@ -108,7 +115,23 @@ final class Orphans {
     }
 
     private @Nullable Receipt findUntagged(Digest payloadDigest) throws SQLException {
-        for (long sequence : listSequences(payloadDigest)) {
+        long endSequence = taggedStartSequences.getOrDefault(payloadDigest, Long.MAX_VALUE);
+        if (endSequence == 0) {
+            return null;
+        }
+        List<Long> sequences = listSequences(payloadDigest).stream()
+                .filter(sequence -> sequence < endSequence)
+                .toList();
+        Receipt receipt = findFirstUntagged(sequences);
+        if (sequences.size() >= MIN_CACHED_ORPHAN_COUNT) {
+            taggedStartSequences.put(
+                    payloadDigest, receipt == null ? 0 : receipt.leaf().sequence() + 1);
+        }
+        return receipt;
+    }
+
+    private @Nullable Receipt findFirstUntagged(List<Long> sequences) throws SQLException {
+        for (long sequence : sequences) {
             Receipt receipt = Objects.requireNonNull(journal.findOrphan(sequence));
             if (receipt.leaf().kind() == EntryKind.INSTRUCTION && !hasKeyTag(journal, receipt)) {
                 return receipt;

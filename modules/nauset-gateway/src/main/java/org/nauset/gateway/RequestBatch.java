@@ -19,6 +19,7 @@ import org.nauset.gateway.internal.journal.KeyBinding;
 import org.nauset.gateway.internal.journal.OutcomeRow;
 import org.nauset.gateway.internal.journal.PendingRow;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The requests of one transaction, in the order of their arrival. */
@@ -60,7 +61,8 @@ final class RequestBatch {
         needsTags = context.supportsTags();
     }
 
-    void writeRequests(List<Request> requests) throws SQLException {
+    /** @param taggedStartSequences the session's cache for {@link Orphans} */
+    void writeRequests(List<Request> requests, Map<Digest, Long> taggedStartSequences) throws SQLException {
         journal.findOutcomes(requests.stream()
                         .filter(this::isUnknown)
                         .map(Request::key)
@@ -69,7 +71,8 @@ final class RequestBatch {
         Orphans orphans = new Orphans(
                 journal,
                 context.credentials().getClientId(),
-                requests.stream().filter(this::isUnknown).toList());
+                requests.stream().filter(this::isUnknown).toList(),
+                taggedStartSequences);
         List<Request> knownRequests = new ArrayList<>();
         for (Request request : requests) {
             try {
@@ -179,8 +182,9 @@ final class RequestBatch {
         if (!addedKeys.isEmpty()) {
             int maxCount = Math.min(context.limits().maxPendingSpan(), context.getSequenceWindow() / 2);
             long count = Math.min(4L * table.getCount(), maxCount);
+            // An older copy's first marker is then below this journal's, and cannot pass for that once it is pruned.
             counters.reservedEndSequence = Math.max(
-                    counters.reservedEndSequence,
+                    counters.reservedEndSequence + (needsTags ? 1 : 0),
                     counters.nextSequence + Math.max(count, context.limits().minReservedCount()));
             addedKeys.forEach(pending -> pending.reservedEndSequence = counters.reservedEndSequence);
         }

@@ -3,8 +3,10 @@ package org.nauset.gateway;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -20,6 +22,7 @@ import org.nauset.gateway.internal.journal.PendingRow;
 import org.nauset.gateway.internal.journal.PendingRow.CancelRequest;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -59,6 +62,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
 
     /** The keys that were pending when the revocation counted as pruned. */
     private final Set<String> prunedKeys = new HashSet<>();
+
+    private final Map<Digest, Long> taggedStartSequences = new HashMap<>();
 
     private Phase phase = Phase.RECOVERING;
     /** The end of the highest reservation of a final row. */
@@ -116,7 +121,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             }
             // An instruction is signed only after its tag's receipt, on which no other instance acts after the
             // session's tag.
-            if (phase != Phase.ACTIVE && fence.isTagFinal() && !unattributedEntries.mayHaveUntaggedKeys()) {
+            if (phase != Phase.ACTIVE && fence.canSealFence(history) && !unattributedEntries.mayHaveUntaggedKeys()) {
                 fence.sealFence();
             }
             if (fence.getTag() == null ? isFenceDue(history) : (fence.mayBeShared() && isRecovered())) {
@@ -136,7 +141,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
         requests.removeIf(this::refusePrunedKey);
         RequestBatch batch = new RequestBatch(journal, table, context, createStatus(), this::checkUnknownKey);
         List<Request> heldRequests = new ArrayList<>();
-        batch.writeRequests(phase == Phase.ACTIVE ? pacer.selectRequests(requests, heldRequests) : requests);
+        batch.writeRequests(
+                phase == Phase.ACTIVE ? pacer.selectRequests(requests, heldRequests) : requests, taggedStartSequences);
         batch.getChangedKeys().forEach(changedKeys::add);
         long signableEndSequence = computeSignableEndSequence();
         if (history != null && !isRevoked()) {
@@ -512,6 +518,9 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             throw new IllegalStateException("sequence=" + leaf.sequence() + " at position=" + leaf.position()
                     + " is not from this journal; another process has used the gateway key");
         }
+        if (isForeign && isAnotherFenceAboveOpenTags(leaf, history)) {
+            displaceRows();
+        }
         boolean mayBeForeign = (phase != Phase.ACTIVE && Tags.isUntaggedCancellation(leaf))
                 ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending, history)
                 : isForeign;
@@ -523,6 +532,16 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             fence.recordEntry(leaf, isForeign, history);
         }
         return isForeign;
+    }
+
+    /** The other journal has sealed its fence at this tag, so no key's tag that follows it may lead to an instruction. */
+    private boolean isAnotherFenceAboveOpenTags(EntryLeaf leaf, GatewayStart history) {
+        return Tags.findKind(leaf) == Tags.Kind.SESSION
+                && !fence.isInheritedTag(leaf)
+                && table.listKeys().stream()
+                        .anyMatch(pending -> pending.hasOpenKeyTag
+                                && !pending.isDisplaced
+                                && !HistoryDiscovery.isFinal(pending.binding.sequence(), history));
     }
 
     private List<PendingKey> listAffectedKeys(EntryLeaf leaf) {

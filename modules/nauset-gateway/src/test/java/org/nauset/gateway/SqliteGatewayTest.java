@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -451,6 +452,87 @@ class SqliteGatewayTest extends DurableGatewayContract {
         }
     }
 
+    /** After a backlog, both journals have the same reservation, unless the further row extends it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failbackPaysNoRowBelowTheMarkerOfAnInterruptedFence(boolean isMarkerPruned) throws Exception {
+        int backlogCount = MAX_PENDING_SPAN / 4;
+        long tagSequence = leaveKeyThatTheReplicaLacks(backlogCount);
+        if (isMarkerPruned) {
+            interruptFence("a");
+        }
+        orderOnlyTheReplicasMarker(tagSequence + MAX_PENDING_SPAN);
+        if (isMarkerPruned) {
+            pruneHistory();
+        }
+        decideOnlyThePendingKey(tagSequence);
+        pruneHistory();
+
+        payKeys(openActiveGateway("replica"), backlogCount, 1);
+        assertOrderedOnce(backlogCount + 1);
+    }
+
+    /** The replica's second marker is between the two of the other journal, which takes it for its own. */
+    @Test
+    void fenceAboveALostMarkerIsNotSealed() throws Exception {
+        long tagSequence = leaveKeyThatTheReplicaLacks(0);
+        for (String journalName : List.of("a", "a", "replica")) {
+            interruptFence(journalName);
+        }
+        orderOnlyTheReplicasMarker(tagSequence + 2 * MIN_RESERVED_COUNT + 1);
+        pruneHistory();
+        decideOnlyThePendingKey(tagSequence);
+        pruneHistory();
+
+        assertAmbiguous(openActiveGateway("replica"), 0);
+        assertOrderedOnce(1);
+    }
+
+    @Test
+    void taggedOrphansWithAnEqualPayloadAreReadOncePerSession() throws Exception {
+        int orphanCount = 200;
+        for (int index = 0; index < orphanCount; index++) {
+            queueEntry(EntryKind.CANCELLATION, 2L * index, createKeyTag(Tags.Kind.KEY, "lost" + index));
+            queueEntry(EntryKind.INSTRUCTION, 2L * index + 1, createPayload(0));
+        }
+        waitForEntry(2L * orphanCount - 1);
+        FaultyDatabase.Faults faults = new FaultyDatabase.Faults();
+        DurableGateway gateway = openGateway(addFaults(getJournal("a"), faults), 0);
+        waitForOutcome(gateway.submit("first", createPayload(0)));
+
+        // Each statement sends a heartbeat.
+        faults.heartbeatCount.set(0);
+        waitForResult(gateway.submit("second", createPayload(0)));
+
+        assertThat(faults.heartbeatCount.get()).isLessThan(orphanCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a foreign entry, a pruned entry under a fenced number may be a lost key's withheld payment",
+            withExceptions = CompletionException.class)
+    void staleJournalThatWasKilledDuringItsFenceAcceptsNewKeysAfterPruning() throws Exception {
+        DurableGateway lost = openActiveGateway("lost");
+        payKeys(lost, 0, 1);
+        lost.close();
+        interruptFenceAfterItsMarker(cluster.getLedger().getEntries().size());
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 1, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a newer copy may take a pruned second marker for its own, and pay its rows below it",
+            withExceptions = CompletionException.class)
+    void journalThatWasKilledDuringTwoStartsAcceptsNewKeysAfterPruning() throws Exception {
+        interruptFence("a");
+        interruptFenceAfterItsMarker(0);
+        pruneHistory();
+
+        payKeys(openActiveGateway("a"), 0, 1);
+    }
+
     @Test
     void fenceAfterABacklogFitsTheSequenceWindow() throws Exception {
         committees.sequenceWindow = 256;
@@ -616,6 +698,46 @@ class SqliteGatewayTest extends DurableGatewayContract {
         DurableGateway first = openActiveGateway("a b?c=%20");
         assertThatThrownBy(() -> openActiveGateway("a b?c=%20")).hasMessageContaining("another gateway is using");
         payKeys(first, 0, 1);
+    }
+
+    /** Pays a backlog, copies the journal "a" to "replica", and returns the tag's number of a further key, which stays pending. */
+    private long leaveKeyThatTheReplicaLacks(int backlogCount) throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        cluster.getLedger().delayedSequences = sequence -> true;
+        submitKeys(gateway, 0, backlogCount);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        FakeCluster.waitUntil(() -> listOrderedPayloads().size() == backlogCount
+                && gateway.getStatus().pendingCount() == 0);
+        executeBackup("a", "replica");
+        setBehavior(Behavior.CENSOR);
+        long sequence = submitKeys(gateway, backlogCount, 1).get(0).sequence();
+        endCensorship(gateway);
+        return sequence - 1;
+    }
+
+    private void orderOnlyTheReplicasMarker(long markerSequence) throws Exception {
+        int endOrdinal = cluster.getLedger().getEntries().size() + 1;
+        censorSequences(sequence -> sequence != markerSequence);
+        DurableGateway gateway = openFencingGateway("replica");
+        FakeCluster.waitUntil(() -> gateway.getStatus().detail().endsWith("ordinal=" + endOrdinal));
+        closeConnections(gateway);
+    }
+
+    private void decideOnlyThePendingKey(long tagSequence) throws Exception {
+        gatewaySettings = gatewaySettings.withMaxEnvelopeInstructions(1);
+        censorSequences(sequence -> sequence > tagSequence + 1);
+        DurableGateway gateway = openFencingGateway("a");
+        waitForEntry(tagSequence);
+        waitForEntry(tagSequence + 1);
+        closeConnections(gateway);
+        censorSequences(sequence -> false);
+    }
+
+    private void censorSequences(LongPredicate isCensored) {
+        for (FakeValidator validator : cluster.getValidators()) {
+            validator.envelopeListener = envelope -> validator.setBehavior(
+                    isCensored.test(envelope.getFirstSequence()) ? Behavior.CENSOR : Behavior.HONEST);
+        }
     }
 
     /** Leaves the key "k0" pending in the new journal "a", and returns the number of its tag. */

@@ -16,3 +16,7 @@
 | `sharesOnlyTheResultOfAQueryThatBeganAfterTheCall` | The hedge of 2 s could pass between its calls | One monitor covers all three |
 
 `CommitteeWatcher` once ended its threads with an uncaught `RejectedExecutionException` if the context closed during a query. That fix had no test; `CommitteeWatcherTest` fails without it.
+
+**Not fixed.** A query asks each validator once, with a timeout of 3 or 5 s that includes the handshake. Beside f faulty validators, one such timeout of an honest one gives the documented, retryable `UNAVAILABLE`.
+`answersEveryQueryCorrectly` and `provesAnAbsenceToARevokedGateway` failed like that, in 4 of 1,529 executions of all tests, when twelve ran at once in a process that shared three cores with a cluster and was
+stopped for up to 1.2 s every few seconds. They never failed in the other runs. Accepting that error would make them less strict.

@@ -24,3 +24,5 @@ tag may be final and its instruction withheld, so a pruned number may be its pay
 **Test.** `SqliteGatewayTest.failbackPaysNoRowBelowTheMarkerOfAnInterruptedFence` (fixes 1 and 2) and `fenceAboveALostMarkerIsNotSealed` (fix 3).
 
 **Cost.** A journal whose first start loses its marker, and whose second is killed during its fence, now refuses unknown keys after pruning. A reservation shrinks more slowly.
+A journal does not tell an older copy's marker from its lost successor's. So a restored backup also cancels its open keys if that successor had ordered a marker: in an independent
+tester's run, 171 of 250 got 404, and their retries paid once.

@@ -14,4 +14,7 @@ after 0.2.0 has entered an epoch.
 **Tests.** `EpochFailureTest.storesTheEnteredEpochInTheFormatOfTheEarlierRelease` failed without the fix. `repairsAMismatchOfTheEnteredEpochAndItsChecksum`
 covers both mismatches. `enteredEpochWithoutAChecksumStillCounts` now also removes the checksum's file.
 
+**A regression.** An independent tester (a model) of this fix found that a stale checksum stopped the start while the key directory was full. A failed repair is now
+ignored if the stored epoch is the right one. `votesWithAStaleChecksumThatItCannotRepair` failed without that.
+
 **Cost.** One more synced file per epoch.

@@ -18,7 +18,17 @@ cores with other work, and each validator used 0.25 cores. So the cluster was ov
 **Result.** The steady growth was garbage in the old generation, and the heap stayed below the 1 GiB of the promise check. One measurement of the live heap
 cannot exclude a slow leak: it had one `BlockRow` per block of the run (1.9 MB), and 4,550 TLS engines for 326 connections, which were not traced.
 
-**Not done.** The run has about 190,000 units, not millions.
+**A second run**, on commit `f1cc108b` and three cores of a machine whose load average reached 360, had no violation and no instruction without an outcome. It finalized 6,388,637 and
+refused 810,232, with a p99 of 27 s. Forced collections of one validator show no leak:
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 58 |
+|---|---|---|---|---|---|---|
+| Objects without the filler (MB) | 62 | 78 | 103 | 105 | 106 | 105 |
+| TLS engines | 644 | 1,472 | 1,054 | 610 | 469 | 464 |
+
+Only the block index grew throughout, to 2.2 MB.
+
+**Not done.** The first run has about 190,000 units, and neither has millions.
 
 ## The 10-minute restart
 

@@ -158,6 +158,25 @@ class BadInputTest {
                 .assertSuccess();
     }
 
+    @Test
+    void replacesNoKeyFileWithAnOutputFile() throws Exception {
+        Path keyFile = layout.getMemberKeyFile(0);
+        String keyText = Files.readString(keyFile);
+        Path configFile = layout.getValidatorConfigFile(0);
+
+        runCommand("validator", "join", "--config", configFile, "--member-key", keyFile, "--output", keyFile)
+                .assertFailure("member.key: already exists");
+        runCommand("reconfigure", "status", "--config", layout.getReaderConfigFile(), "--export-epochs", keyFile)
+                .assertFailure("member.key: already exists");
+
+        assertThat(keyFile).hasContent(keyText);
+        assertThat(layout.getValidatorKeyDirectory(0)).isDirectoryNotContaining("glob:**/epochs");
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            runCommand("validator", "join", "--config", configFile, "--member-key", keyFile)
+                    .assertSuccess();
+        }
+    }
+
     private CommandResult runCommand(Object... arguments) throws Exception {
         return CommandResult.runCommand(directory, "", arguments);
     }

@@ -149,6 +149,9 @@ public final class ReconfigureCommand {
         UsageException.checkOptionRange("wait_for_epoch", expectedEpoch, 0, Integer.MAX_VALUE);
         Duration timeout = Duration.ofSeconds(
                 UsageException.checkOptionRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
+        if (epochsFile != null) {
+            EpochProofFile.checkReplaceable(epochsFile);
+        }
         useClient(configOption, (client, _) -> {
             ClusterView view = expectedEpoch > 0 ? client.waitForEpoch(expectedEpoch, timeout) : client.queryCluster();
             printLine(StatusLine.create(view));

@@ -113,6 +113,10 @@ final class JoinCommand implements Runnable {
 
     @Override
     public void run() {
+        // Before any key is generated.
+        if (outputFile != null) {
+            AnnouncementFile.checkReplaceable(outputFile);
+        }
         if (memberKeyFile != null && newMemberKeyFile != null) {
             throw new UsageException("expected only one of --member-key and --new-member-key");
         } else if (directory != null

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SharePair;
@@ -161,10 +162,17 @@ public final class EpochSecrets {
         }
         int enteredEpoch = Math.max(epoch, storedEpoch < 0 ? newestKnownEpoch : storedEpoch);
         if (enteredEpoch > storedEpoch) {
-            // A crash between these writes leaves a mismatch, which the next call repairs as damage.
-            store.writeSecret(EPOCH_CHECKSUM_NAME, computeEpochChecksum(enteredEpoch));
-            store.writeSecret(
-                    ENTERED_EPOCH_NAME, new ByteWriter().writeInt(enteredEpoch).toBytes());
+            Bytes encoded = new ByteWriter().writeInt(enteredEpoch).toBytes();
+            try {
+                // A crash between these writes leaves a mismatch, which the next call repairs as damage.
+                store.writeSecret(EPOCH_CHECKSUM_NAME, computeEpochChecksum(enteredEpoch));
+                store.writeSecret(ENTERED_EPOCH_NAME, encoded);
+            } catch (SecretStoreException exception) {
+                // If only the checksum is wrong, the epoch is already recorded.
+                if (!encoded.equals(stored)) {
+                    throw exception;
+                }
+            }
         }
         return enteredEpoch;
     }

@@ -56,7 +56,13 @@ public final class AnnouncementFile {
                 document -> document.verifyAnnouncement(clusterId));
     }
 
+    /** @throws ConfigException if {@code file} holds anything but such a document */
+    public static void checkReplaceable(Path file) {
+        JsonDocuments.checkReplaceable(file, MAX_FILE_SIZE_BYTES, AnnouncementDocument.class);
+    }
+
     public static void write(Path file, Announcement announcement) {
+        checkReplaceable(file);
         JsonDocuments.writeFile(file, AnnouncementDocument.create(announcement));
     }
 }

@@ -32,6 +32,11 @@ public final class EpochProofFile {
         });
     }
 
+    /** @throws ConfigException if {@code file} holds anything but such a document */
+    public static void checkReplaceable(Path file) {
+        JsonDocuments.checkReplaceable(file, MAX_FILE_SIZE_BYTES, ProofDocument.class);
+    }
+
     /** Durably and atomically creates or replaces {@code file}. */
     public static void write(Path file, EpochChain chain) {
         JsonDocuments.writeFile(

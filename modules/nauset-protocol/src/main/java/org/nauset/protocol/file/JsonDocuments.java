@@ -24,6 +24,8 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -80,6 +82,30 @@ public final class JsonDocuments {
             return converter.apply(parseDocument(json, type));
         } catch (IllegalArgumentException | MalformedException e) {
             throw new ConfigException(file, String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /**
+     * Protects a key or another unrelated file from a mistyped output path.
+     *
+     * @throws ConfigException unless {@code file} is missing, empty or a {@code type}
+     */
+    static void checkReplaceable(Path file, int maxSizeBytes, Class<?> type) {
+        if (!Files.exists(file)) {
+            return;
+        }
+        if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new ConfigException(file, "already exists, and is no regular file; expected another path");
+        }
+        try {
+            String text = TextFiles.readText(file, maxSizeBytes);
+            if (!text.isEmpty()) {
+                parseDocument(text, type);
+            }
+        } catch (IllegalArgumentException | ConfigException e) {
+            // The parser's message would quote the content, which may be a secret.
+            throw new ConfigException(
+                    file, "already exists, and is no readable earlier output of this kind; expected another path", e);
         }
     }
 

@@ -395,6 +395,22 @@ class EpochFailureTest {
     }
 
     @Test
+    void votesWithAStaleChecksumThatItCannotRepair() {
+        startCluster(_ -> {});
+        changes.activateVersion2();
+        changes.waitForVoters(3);
+        cluster.runFor(1000);
+        cluster.stopValidator(3);
+        SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
+        store.writeSecret("entered-epoch-checksum", Bytes.parseHex("00000000"));
+        store.setReadOnly(true);
+
+        cluster.startValidator(3);
+
+        changes.waitForVoters(3);
+    }
+
+    @Test
     void enteredEpochWithoutAChecksumStillCounts() {
         startCluster(_ -> {});
         changes.activateVersion2();

@@ -26,7 +26,7 @@ refused 810,232, with a p99 of 27 s. Forced collections of one validator show no
 | Objects without the filler (MB) | 62 | 78 | 103 | 105 | 106 | 105 |
 | TLS engines | 644 | 1,472 | 1,054 | 610 | 469 | 464 |
 
-Only the block index grew throughout, to 2.2 MB.
+Only the block rows grew throughout, to 54,760 (2.2 MB); their cache holds at most 65,536.
 
 **Not done.** The first run has about 190,000 units, and neither has millions.
 

@@ -27,3 +27,5 @@ liar served 30 snapshots.
 **Open.** Each liar that is asked still costs 3 s, or more with several chunks. By calculation, fewer than 0.5 liars follow
 the first on average if all peers are candidates. Concurrent downloads could remove the wait, but would divide a slow link,
 and were not tried. `catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload` is expected to fail.
+On a 4 MB/s link, a tester (a model) saw one liar hold a request for 20 s, because padding extends the timeout while
+`isOwnLinkSlow` holds. By reading, the bound is 63 s. No fix was attempted, and no test covers this case.

@@ -9,6 +9,6 @@
 **Fix.** Receipt streams bisect the ordinals, from the last one, and deliver the retained receipts. The lookups still run, in case a validator withholds a stream.
 
 **Test.** `SqliteGatewayTest.bisectionFindsEveryRetainedReceipt`. On a busy machine, the tester's script took 16 s for 176 keys, of which the search took 4 s.
-With a frozen validator it took 52 s, of which the search took 24 s, and so missed the script's limit of 45 s until [another fix](bug-silent-validator-doubles-pruned-wait.md).
+With a frozen validator it took 52 s, of which the search took 24 s, and so [still misses](bug-silent-validator-doubles-pruned-wait.md) the script's limit of 45 s.
 
 **Cost.** One more connection during such a start.

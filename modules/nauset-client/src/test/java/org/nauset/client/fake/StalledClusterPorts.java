@@ -54,6 +54,16 @@ public class StalledClusterPorts implements GatewayPorts {
         }
     }
 
+    /** Stops the gateway's process. The tasks that become due meanwhile run at endMillis, in their order. */
+    public void pauseUntil(long endMillis) {
+        List<Runnable> dueTasks = new ArrayList<>();
+        for (long dueMillis = nowMillis; dueMillis <= endMillis; dueMillis++) {
+            dueTasks.addAll(tasksByMillis.removeAll(dueMillis));
+        }
+        tasksByMillis.putAll(endMillis, dueTasks);
+        nowMillis = endMillis;
+    }
+
     @Override
     public Genesis getGenesis() {
         return genesis;

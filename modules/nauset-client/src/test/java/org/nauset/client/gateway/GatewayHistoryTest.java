@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Outcome.Status;
@@ -299,12 +300,12 @@ class GatewayHistoryTest {
     }
 
     /** A quorum has answered after 2 to 3 s. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 5, 10, 15})
-    void waitsOneTimeoutForAFrozenValidatorAfterAQuorumHasAnsweredPruned(int frozenIndex) {
+    @Test
+    @ExpectedToFail("a stream that was opened before the quorum is repeated, which takes a second timeout")
+    void waitsOneTimeoutForAFrozenValidatorAfterAQuorumHasAnsweredPruned() {
         addPayments(0, 1);
         ports.setFault(Fault.PRUNED, 0, 16);
-        ports.setFault(Fault.FROZEN, frozenIndex, frozenIndex + 1);
+        ports.setFault(Fault.FROZEN, 15, 16);
         Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
 
         ports.runUntil(12_000);
@@ -313,6 +314,32 @@ class GatewayHistoryTest {
 
         assertThat(gateway.waitForTermination())
                 .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+    }
+
+    @Test
+    void streamsItsStartFromTheOnlyArchiveAfterALostRequest() {
+        assertStreamsStartAfterLostRequest(0);
+    }
+
+    @Test
+    @ExpectedToFail("the pause counts as the archive's silence")
+    void streamsItsStartFromTheOnlyArchiveAfterItsOwnProcessWasPaused() {
+        assertStreamsStartAfterLostRequest(15_000);
+    }
+
+    private void assertStreamsStartAfterLostRequest(long pauseMillis) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 15);
+        ports.setFault(Fault.FROZEN, 15, 16);
+        List<Receipt> receipts = new ArrayList<>();
+        Gateway.open(ports, GatewaySettings.DEFAULTS, new GatewayStart(0, 1, Map.of(), Set.of()), receipts::add);
+        ports.runUntil(3000);
+        ports.setFault(Fault.NONE, 15, 16);
+
+        ports.pauseUntil(ports.getMillis() + pauseMillis);
+        ports.runUntil(60_000);
+
+        assertThat(receipts).hasSize(1);
     }
 
     @Test

@@ -46,7 +46,7 @@ class GatewayTest {
         cluster.close();
     }
 
-    /** The other validators are silent, because any delay would start a failover. GatewayRoutingTest checks the choice of home. */
+    /** The other validators are silent, because any delay would start a failover. GatewayRoutingTest.healthyClusterGetsOneCopyAndSendsOneReceipt checks the choice of the primary. */
     @Test
     void deliversReceiptsInOrdinalOrderOverOneConnection() {
         cluster.getValidators().subList(1, 4).forEach(validator -> validator.setBehavior(Behavior.SILENT));
@@ -150,12 +150,15 @@ class GatewayTest {
 
     /** waitForCapacity reserves nothing, and validators' refusals can lower the limit before the next call. */
     private static Submission submitWithinLimit(Gateway gateway, Bytes payload) {
+        long deadlineNanos = System.nanoTime() + FakeCluster.TIMEOUT.toNanos();
         while (true) {
             assertThat(gateway.waitForCapacity()).succeedsWithin(FakeCluster.TIMEOUT);
             try {
                 return gateway.submit(payload);
             } catch (ClientException exception) {
-                assertThat(exception.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+                if (exception.getCode() != ErrorCode.OVERLOADED || System.nanoTime() - deadlineNanos > 0) {
+                    throw exception;
+                }
             }
         }
     }

@@ -155,12 +155,7 @@ final class RetentionSearch {
     private void endStream(Stream stream, ClientException error) {
         streams.remove(stream);
         stream.connection.close();
-        boolean hadPrunedQuorum = errors.hasPrunedQuorum();
         errors.addError(stream.validatorIndex, error);
-        if (!hadPrunedQuorum && errors.hasPrunedQuorum()) {
-            // An earlier timeout would not count, and a silent validator would take a second one.
-            streams.forEach(open -> open.deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS);
-        }
         if (error.getCode() == ErrorCode.PRUNED) {
             prunedCount++;
         } else if (++failureCount > ports.getCommittee().getFaultBound() + 2 * prunedCount) {

@@ -71,8 +71,9 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
                 return publicKey;
             }
         }
+        // Clients truncate the message after 300 characters.
         throw new CertificateException(
-                "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; its validator key may have been replaced in an epoch that epoch_file lacks (see `nauset reconfigure status --export-epochs`), it may have been made for another cluster's genesis file, or the genesis file was edited"
+                "the certificate is not endorsed by validatorIndex=%s of clusterId=%s; it may be for another cluster's genesis file, the genesis file was edited, or epoch_file lacks a key replacement (see `nauset reconfigure status --export-epochs`)"
                         .formatted(validatorIndex, context.clusterId()));
     }
 

@@ -11,6 +11,7 @@
 | All fixes | 150,000 | 0 | 0 | 16,488 |
 
 No payment was made twice. In the last run, the gateway refused 180,360 requests with 429. That the first benchmark failed for these causes is an inference.
+The last run also has fix 4, so it does not isolate the server's fixes; only their tests do.
 
 **Causes and fixes.**
 

@@ -14,7 +14,8 @@ rows were displaced, and a displaced row is deleted.
 2. A longer fence keeps a marker at the window's end, which can be ordered only after the rows. At the limit of gaps, the marker is abandoned only once no row is
    pending. Both only delay cancellations, as the network may.
 3. Where pruned entries may still hide a payment, each pending key becomes an outcome without a receipt. It gets 410 with that cause, or its receipt if its own
-   instruction wins against the cancellation. Such a key formerly got 404, or a 410 that named only its own number.
+   instruction wins against the cancellation. Such a key formerly got 404, or a 410 that named only its own number. It gets 503 until the fence is final: an
+   independent tester (a model) noted that an archive could otherwise show it as unpaid too early.
 
 On real processes, a kill during the marker then left 97 keys final and 3 with a pruned receipt, and a kill after it 68 and 32. New keys were accepted.
 

@@ -243,7 +243,11 @@ final class RequestBatch {
                 checkPayload(request, row.binding());
             }
             if (row.receipt() == null) {
-                throw createPrunedError(row);
+                // Until the fence is final, a withheld instruction may still take a number that an archive shows as
+                // open.
+                throw (row.isRecovered() && status.phase() != Phase.ACTIVE)
+                        ? new ClientException(ErrorCode.UNAVAILABLE, status.detail())
+                        : createPrunedError(row);
             }
             return new DurableSubmission(
                     row.binding().sequence(),

@@ -593,6 +593,8 @@ class SqliteGatewayTest extends DurableGatewayContract {
         setBehavior(Behavior.CENSOR);
         DurableGateway second = openFencingGateway("a");
         FakeCluster.waitUntil(() -> second.getStatus().pendingCount() == 0);
+        waitForPhase(second, DurableStatus.Phase.RECOVERING);
+        assertRefused(second.find("k0"), ErrorCode.UNAVAILABLE);
         endCensorship(second);
         cluster.getLedger().delayedSequences = sequence -> false;
         DurableGateway third = openActiveGateway("a");

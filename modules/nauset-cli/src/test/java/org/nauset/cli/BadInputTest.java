@@ -169,6 +169,12 @@ class BadInputTest {
         runCommand("reconfigure", "status", "--config", layout.getReaderConfigFile(), "--export-epochs", keyFile)
                 .assertFailure("member.key: already exists");
 
+        Path danglingLink =
+                Files.createSymbolicLink(configFile.resolveSibling("announcement.json"), Path.of("missing"));
+        runCommand("validator", "join", "--config", configFile, "--member-key", keyFile)
+                .assertFailure("announcement.json: already exists");
+        Files.delete(danglingLink);
+
         assertThat(keyFile).hasContent(keyText);
         assertThat(layout.getValidatorKeyDirectory(0)).isDirectoryNotContaining("glob:**/epochs");
         for (int runIndex = 0; runIndex < 2; runIndex++) {

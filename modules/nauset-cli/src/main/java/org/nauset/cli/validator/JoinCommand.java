@@ -113,10 +113,6 @@ final class JoinCommand implements Runnable {
 
     @Override
     public void run() {
-        // Before any key is generated.
-        if (outputFile != null) {
-            AnnouncementFile.checkReplaceable(outputFile);
-        }
         if (memberKeyFile != null && newMemberKeyFile != null) {
             throw new UsageException("expected only one of --member-key and --new-member-key");
         } else if (directory != null
@@ -125,13 +121,16 @@ final class JoinCommand implements Runnable {
                 && configFile == null
                 && !keepsValidatorKey) {
             UsageException.checkOptionRange("index", memberIndex, 0, Integer.MAX_VALUE);
-            writeAnnouncement(directory, createValidator(directory, GenesisFile.read(genesisFile), memberIndex));
+            writeAnnouncement(
+                    selectOutputFile(directory),
+                    createValidator(directory, GenesisFile.read(genesisFile), memberIndex));
         } else if (configFile != null
                 && directory == null
                 && genesisFile == null
                 && memberIndex == null
                 && metricsAddress == null) {
-            writeAnnouncement(configFile.resolveSibling(""), updateValidator(ValidatorConfig.read(configFile)));
+            writeAnnouncement(
+                    selectOutputFile(configFile.resolveSibling("")), updateValidator(ValidatorConfig.read(configFile)));
         } else {
             throw new UsageException(
                     "expected either --dir with --genesis and --index, or --config, each with only its own options");
@@ -242,8 +241,14 @@ final class JoinCommand implements Runnable {
         return Ed25519Keys.createSigningKey(SecretKeyFile.read(file));
     }
 
-    private void writeAnnouncement(Path validatorDirectory, Announcement announcement) {
+    /** Must precede the generation of keys, so that a refused path leaves none behind. */
+    private Path selectOutputFile(Path validatorDirectory) {
         Path file = outputFile != null ? outputFile : validatorDirectory.resolve("announcement.json");
+        AnnouncementFile.checkReplaceable(file);
+        return file;
+    }
+
+    private static void writeAnnouncement(Path file, Announcement announcement) {
         AnnouncementFile.write(file, announcement);
         Member member = announcement.member();
         StandardOutput.printLine(new AnnouncementLine(

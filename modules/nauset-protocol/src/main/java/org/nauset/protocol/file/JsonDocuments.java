@@ -91,7 +91,7 @@ public final class JsonDocuments {
      * @throws ConfigException unless {@code file} is missing, empty or a {@code type}
      */
     static void checkReplaceable(Path file, int maxSizeBytes, Class<?> type) {
-        if (!Files.exists(file)) {
+        if (!Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
             return;
         }
         if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {

@@ -12,7 +12,9 @@ And if the marker was pruned, A could take it for that of its own interrupted st
 
 1. Another journal's marker displaces the rows if a key's tag is still open. They are cancelled, as that journal's fence would have done.
 2. Each batch of tagged keys extends the reservation, so an older copy's first marker is below every marker of a newer one, where a pruned entry is unattributed.
-3. A later marker seals its fence only if that first marker is final.
+3. A later marker seals its fence only if that first marker is final. An independent tester (a model) paid twice with a first version, which also took a marker above an unsealed
+   fence for the first.
+4. Another journal's marker counts as a foreign entry, which voids the seal. That tester noted that replaying it moves the first marker above the other journal's.
 
 **Rejected.** Holding the rows until the instance's own marker is final never ends at the limit of gaps. Treating every pruned marker as foreign gives 410 to the pending keys of each
 intact journal that is killed during its start.
@@ -21,7 +23,8 @@ intact journal that is killed during its start.
 tag may be final and its instruction withheld, so a pruned number may be its payment. Sealing once every such tag's number is recorded was not tried. `staleJournalThatWasKilled...` and
 `journalThatWasKilledDuringTwoStarts...` are expected to fail.
 
-**Test.** `SqliteGatewayTest.failbackPaysNoRowBelowTheMarkerOfAnInterruptedFence` (fixes 1 and 2) and `fenceAboveALostMarkerIsNotSealed` (fix 3).
+**Test.** `SqliteGatewayTest.failbackPaysNoRowBelowTheMarkerOfAnInterruptedFence` (fixes 1 and 2) and `fenceAboveALostMarkerIsNotSealed` (fix 3), and the tester's
+`finalMarkerAboveAnUnsealedFenceSealsNothing` (fix 3) and `firstMarkerAboveANewerCopysMarkerLeadsToNoSecondPayment` (fix 4).
 
 **Cost.** A journal whose first start loses its marker, and whose second is killed during its fence, now refuses unknown keys after pruning. A reservation shrinks more slowly.
 A journal does not tell an older copy's marker from its lost successor's. So a restored backup also cancels its open keys if that successor had ordered a marker: in an independent

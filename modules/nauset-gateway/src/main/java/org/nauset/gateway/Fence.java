@@ -38,7 +38,7 @@ final class Fence {
     private final FenceMarker marker;
     private final long sessionStartSequence;
     private final boolean isInheritedFenceSealed;
-    /** The first marker of the earlier sessions that recorded none; 0 without one. */
+    /** The first marker above the sealed numbers, if no earlier session has recorded one since; otherwise 0. */
     private final long inheritedMarkerSequence;
     /** Null until the start; empty before protocol version 3. */
     private @Nullable Bytes tag;
@@ -56,7 +56,8 @@ final class Fence {
         marker = new FenceMarker(counters);
         sessionStartSequence = counters.nextSequence;
         isInheritedFenceSealed = counters.sealedEndSequence >= counters.fenceEndSequence;
-        inheritedMarkerSequence = counters.deferredEndSequence;
+        inheritedMarkerSequence =
+                counters.sealedEndSequence >= counters.deferredStartSequence ? counters.deferredEndSequence : 0;
     }
 
     void startFence(GatewayStart history) {

@@ -525,7 +525,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
                 ? (pending == null || isForeign) && !fence.mayBeOwnCancellation(leaf, pending, history)
                 : isForeign;
         unattributedEntries.recordReceipt(receipt, mayBeForeign);
-        if (isForeign && Tags.findKind(leaf) != Tags.Kind.SESSION) {
+        if (isForeign && !fence.isInheritedTag(leaf)) {
             counters.foreignEndSequence = Math.max(counters.foreignEndSequence, leaf.sequence() + 1);
         }
         if (phase != Phase.ACTIVE) {

@@ -64,9 +64,10 @@ class PostgresGatewayTest extends DurableGatewayContract {
         assertThat(server.isAlive()).as(readLog(logFile)).isTrue();
     }
 
+    /** After SIGTERM, the server would first sync the files of every test's databases. */
     @AfterAll
-    static void stopServer() throws InterruptedException {
-        server.destroy();
+    static void stopServer() throws IOException, InterruptedException {
+        runCommand("bash", "-c", "kill -QUIT " + server.pid());
         assertThat(server.waitFor(FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
                 .isTrue();
     }

@@ -488,6 +488,67 @@ class SqliteGatewayTest extends DurableGatewayContract {
         assertOrderedOnce(1);
     }
 
+    /** The replica loses its first marker, records the second, misses the receipt of the third, and records the fourth. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void finalMarkerAboveAnUnsealedFenceSealsNothing(boolean isThirdMarkerRecorded) throws Exception {
+        long tagSequence = leaveKeyThatTheReplicaLacks(0);
+        for (String journalName : List.of("a", "a", "a", "a", "a", "replica")) {
+            interruptFence(journalName);
+        }
+        orderOnlyTheReplicasMarker(tagSequence + 2 * MIN_RESERVED_COUNT + 1);
+        long thirdSequence = tagSequence + 3 * MIN_RESERVED_COUNT + 2;
+        if (isThirdMarkerRecorded) {
+            orderOnlyTheReplicasMarker(thirdSequence);
+        } else {
+            orderOnlyTheMarkerAfterClosing("replica", thirdSequence);
+        }
+        orderOnlyTheReplicasMarker(thirdSequence + (isThirdMarkerRecorded ? 1 : 2) * (MIN_RESERVED_COUNT + 1L));
+        pruneHistory();
+        decideOnlyThePendingKey(tagSequence);
+        pruneHistory();
+
+        DurableGateway replica = openActiveGateway("replica");
+        waitForResult(replica.submit("k0", createPayload(0))
+                .thenCompose(DurableSubmission::outcome)
+                .handle((outcome, failure) -> true));
+        assertOrderedOnce(1);
+        assertAmbiguous(replica, 0);
+    }
+
+    /** Both journals replay the newer one's first marker, so the replica's first marker has the number of the other's second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstMarkerAboveANewerCopysMarkerLeadsToNoSecondPayment(boolean isFirstMarkerOrdered) throws Exception {
+        long tagSequence = leaveKeyThatTheReplicaLacks(0);
+        long markerSequence = tagSequence + 2 + MIN_RESERVED_COUNT;
+        if (isFirstMarkerOrdered) {
+            orderOnlyTheMarkerAfterClosing("a", markerSequence);
+        } else {
+            interruptFence("a");
+        }
+        CompletableFuture<Void> markerArrival = new CompletableFuture<>();
+        censorSequences(sequence -> {
+            if (sequence > markerSequence) {
+                markerArrival.complete(null);
+            }
+            return true;
+        });
+        DurableGateway gateway = openFencingGateway("a");
+        FakeCluster.waitUntil(markerArrival::isDone);
+        closeConnections(gateway);
+        orderOnlyTheReplicasMarker(markerSequence + (isFirstMarkerOrdered ? 2 * MIN_RESERVED_COUNT + 2 : -2));
+        pruneHistory();
+        decideOnlyThePendingKey(tagSequence);
+        pruneHistory();
+
+        waitForResult(openActiveGateway("replica")
+                .submit("k0", createPayload(0))
+                .thenCompose(DurableSubmission::outcome)
+                .handle((outcome, failure) -> true));
+        assertOrderedOnce(1);
+    }
+
     @Test
     void taggedOrphansWithAnEqualPayloadAreReadOncePerSession() throws Exception {
         int orphanCount = 200;
@@ -723,6 +784,20 @@ class SqliteGatewayTest extends DurableGatewayContract {
         DurableGateway gateway = openFencingGateway("replica");
         FakeCluster.waitUntil(() -> gateway.getStatus().detail().endsWith("ordinal=" + endOrdinal));
         closeConnections(gateway);
+    }
+
+    private void orderOnlyTheMarkerAfterClosing(String journalName, long markerSequence) throws Exception {
+        CompletableFuture<Void> markerArrival = new CompletableFuture<>();
+        cluster.getLedger().delayedSequences = sequence -> {
+            markerArrival.complete(null);
+            return true;
+        };
+        censorSequences(sequence -> sequence != markerSequence);
+        DurableGateway gateway = openFencingGateway(journalName);
+        FakeCluster.waitUntil(markerArrival::isDone);
+        closeConnections(gateway);
+        cluster.getLedger().delayedSequences = sequence -> false;
+        waitForEntry(markerSequence);
     }
 
     private void decideOnlyThePendingKey(long tagSequence) throws Exception {

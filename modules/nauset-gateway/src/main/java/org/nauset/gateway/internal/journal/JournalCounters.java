@@ -41,7 +41,7 @@ public final class JournalCounters {
     /** The end of those numbers, which no session has signed; 0 without any. */
     public long deferredEndSequence;
 
-    /** The number after the highest foreign entry since the journal was last active, fence tags apart; 0 without one. */
+    /** The number after the highest foreign entry since the journal was last active, its own fence tags apart; 0 without one. */
     public long foreignEndSequence;
 
     /** While foreignEndSequence is 0, no entry that the journal lacks under a signed number below this one ends a lost key. */

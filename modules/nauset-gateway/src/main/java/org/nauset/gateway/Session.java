@@ -44,8 +44,6 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     private static final int RECOVERY_STEP_RECEIPT_COUNT = 4096;
     /** The longest wait for a new cluster's protocol version, without which the fence and the first keys get no tags. */
     private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(10);
-    /** The fence follows the replay, because its entries would keep a later session from skipping pruned receipts. */
-    private static final Duration REPLAY_STALL_TIMEOUT = Duration.ofSeconds(1);
 
     private final SessionContext context;
     private final Journal journal;
@@ -307,7 +305,8 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
     private boolean isFenceDue(GatewayStart history) {
         if (replayedOrdinal != counters.nextOrdinal) {
             replayedOrdinal = counters.nextOrdinal;
-            replayDeadlineNanos = System.nanoTime() + REPLAY_STALL_TIMEOUT.toNanos();
+            replayDeadlineNanos =
+                    System.nanoTime() + context.limits().replayStallTimeout().toNanos();
         }
         return counters.nextOrdinal >= history.nextOrdinal()
                 || (replayDeadlineNanos - System.nanoTime() <= 0 && !lacksOnlyRowReceipts(history));

@@ -31,6 +31,8 @@ record SessionContext(
      * @param minReservedCount an instance may always sign this many numbers from its lowest open one
      * @param discoveryTimeout bounds one attempt to find the end of the key's history
      * @param journalTimeout an instance whose database has not answered for this long refuses requests
+     * @param replayStallTimeout the fence waits this long for the replay's next receipt, because its entries would keep a later
+     *     session from skipping pruned receipts
      * @param markerTimeout after this, a fence with a tag is signed without waiting for a refused marker
      * @param runTimeout see {@link RunPacer}
      * @param markerOffsets draws the marker of a fence without a tag
@@ -40,6 +42,7 @@ record SessionContext(
             int minReservedCount,
             Duration discoveryTimeout,
             Duration journalTimeout,
+            Duration replayStallTimeout,
             Duration markerTimeout,
             Duration runTimeout,
             Supplier<List<Integer>> markerOffsets) {
@@ -49,6 +52,7 @@ record SessionContext(
                 64,
                 Duration.ofSeconds(60),
                 Duration.ofSeconds(4),
+                Duration.ofSeconds(1),
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(2),
                 FenceMarker::drawOffsets);

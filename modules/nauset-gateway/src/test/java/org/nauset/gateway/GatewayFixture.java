@@ -51,6 +51,7 @@ abstract class GatewayFixture {
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration discoveryTimeout = FakeCluster.TIMEOUT;
     Duration journalTimeout = FakeCluster.TIMEOUT;
+    Duration replayStallTimeout = SessionContext.Limits.DEFAULTS.replayStallTimeout();
     Duration runTimeout = SessionContext.Limits.DEFAULTS.runTimeout();
     List<Integer> markerOffsets = List.of(0);
     private final List<DurableGateway> gateways = new ArrayList<>();
@@ -164,6 +165,7 @@ abstract class GatewayFixture {
                         MIN_RESERVED_COUNT,
                         discoveryTimeout,
                         journalTimeout,
+                        replayStallTimeout,
                         /* markerTimeout= */ Duration.ZERO,
                         runTimeout,
                         () -> offsets));

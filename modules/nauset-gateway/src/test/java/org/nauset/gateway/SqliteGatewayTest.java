@@ -765,6 +765,8 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
     /** Pays a backlog, copies the journal "a" to "replica", and returns the tag's number of a further key, which stays pending. */
     private long leaveKeyThatTheReplicaLacks(int backlogCount) throws Exception {
+        // A marker's number depends on whether the replay precedes the fence.
+        replayStallTimeout = FakeCluster.TIMEOUT;
         DurableGateway gateway = openActiveGateway("a");
         cluster.getLedger().delayedSequences = sequence -> true;
         submitKeys(gateway, 0, backlogCount);

@@ -17,6 +17,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.PauseDetector;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -42,6 +43,7 @@ final class PrunedLookups {
     private final Consumer<Receipt> receiptHandler;
     private final ErrorHandler errorHandler;
     private final Runnable eventHandler;
+    private final PauseDetector pauseDetector;
     private final NavigableMap<Long, ErrorTally> errorsBySequence = new TreeMap<>();
     private final Map<Integer, Source> sourcesByIndex = new TreeMap<>();
     /** The validators that have answered PRUNED since startMillis. */
@@ -61,6 +63,7 @@ final class PrunedLookups {
         this.receiptHandler = receiptHandler;
         this.errorHandler = errorHandler;
         this.eventHandler = eventHandler;
+        pauseDetector = new PauseDetector(ports::getMillis);
     }
 
     /** @param errors the sequence number's answers, which the owner updates */
@@ -80,7 +83,7 @@ final class PrunedLookups {
 
     /**
      * Returns whether error counts towards PRUNED. A slow validator gets a number long after the quorum has answered, so it has
-     * ANSWER_TIMEOUT_MILLIS from its own first failure, and from its last receipt.
+     * ANSWER_TIMEOUT_MILLIS from its own first failure, from its last receipt, and from the end of a pause of this process.
      */
     boolean recordError(int validatorIndex, long sequence, ClientException error) {
         if (isAnswer(error)) {
@@ -91,8 +94,8 @@ final class PrunedLookups {
         long failureMillis = Math.min(
                 outageStartMillis.computeIfAbsent(validatorIndex, index -> nowMillis),
                 firstFailureMillis.row(sequence).computeIfAbsent(validatorIndex, index -> nowMillis));
-        return nowMillis - Math.max(failureMillis, deliveryMillis.getOrDefault(validatorIndex, failureMillis))
-                >= ErrorTally.ANSWER_TIMEOUT_MILLIS;
+        long silenceStartMillis = Math.max(failureMillis, deliveryMillis.getOrDefault(validatorIndex, failureMillis));
+        return nowMillis - Math.max(silenceStartMillis, pauseDetector.recordStep()) >= ErrorTally.ANSWER_TIMEOUT_MILLIS;
     }
 
     void removeSequence(long sequence) {
@@ -111,7 +114,8 @@ final class PrunedLookups {
             return startMillis + DELAY_MILLIS;
         }
         updateSources(nowMillis);
-        long dueMillis = Long.MAX_VALUE;
+        pauseDetector.recordStep();
+        long dueMillis = nowMillis + PauseDetector.STEP_INTERVAL_MILLIS;
         for (Source source : sourcesByIndex.values()) {
             dueMillis = Math.min(dueMillis, source.startRound(nowMillis));
         }

@@ -322,9 +322,24 @@ class GatewayHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("the pause counts as the archive's silence")
     void streamsItsStartFromTheOnlyArchiveAfterItsOwnProcessWasPaused() {
         assertStreamsStartAfterLostRequest(15_000);
+    }
+
+    @Test
+    void findsAReceiptAtTheOnlyArchiveAfterItsOwnProcessWasPaused() {
+        ports.enableLookupDelays();
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 15);
+        ports.setFault(Fault.FROZEN, 15, 16);
+        Submission submission =
+                openGateway(new GatewayStart(1, 1, Map.of(), Set.of())).submit(0, PAYLOAD);
+        ports.runUntil(9500);
+        ports.setFault(Fault.NONE, 15, 16);
+
+        ports.pauseUntil(ports.getMillis() + 15_000);
+
+        assertThat(runForStatuses(List.of(submission))).containsExactly(Status.FINAL);
     }
 
     private void assertStreamsStartAfterLostRequest(long pauseMillis) {

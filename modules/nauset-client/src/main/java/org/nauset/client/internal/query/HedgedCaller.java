@@ -171,6 +171,7 @@ public final class HedgedCaller implements AutoCloseable {
                 }
                 Map.Entry<Integer, CompletableFuture<T>> reply =
                         replies.poll(Math.min(HEDGE_DELAY_NANOS, remainingNanos), TimeUnit.NANOSECONDS);
+                errors.recordStep();
                 addedCount = reply == null ? connections.size() + failedValidators.size() : 2;
                 if (errors.hasPrunedQuorum() && System.nanoTime() - repeatNanos >= HEDGE_DELAY_NANOS) {
                     repeatNanos = System.nanoTime();

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.transport.PauseDetector;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Receipt;
@@ -93,6 +94,7 @@ final class RetentionSearch {
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
+        errors.recordStep();
         errors.removeExpiredErrors();
         for (Stream stream : List.copyOf(streams)) {
             if (nowMillis >= stream.deadlineMillis) {
@@ -110,7 +112,13 @@ final class RetentionSearch {
         while (countRecentStreams(nowMillis) < 2L * (prunedCount + 1) && !unaskedValidators.isEmpty()) {
             streams.add(new Stream(unaskedValidators.remove(), nowMillis));
         }
-        return streams.stream().mapToLong(stream -> stream.deadlineMillis).min().orElse(nextPassMillis);
+        long dueMillis = streams.stream()
+                .mapToLong(stream -> stream.deadlineMillis)
+                .min()
+                .orElse(nextPassMillis);
+        return errors.hasPrunedQuorum()
+                ? Math.min(dueMillis, nowMillis + PauseDetector.STEP_INTERVAL_MILLIS)
+                : dueMillis;
     }
 
     void close() {

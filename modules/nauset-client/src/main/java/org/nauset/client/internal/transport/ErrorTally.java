@@ -33,6 +33,7 @@ public final class ErrorTally {
     private final Map<Integer, Failure> failures = new LinkedHashMap<>();
     private final Map<Integer, ClientException> errors = Maps.transformValues(failures, Failure::error);
     private final IntToLongFunction silenceMillis;
+    private final PauseDetector pauseDetector;
     /** A validator's index for each of its streams that has failed since answerDeadlineMillis. */
     private final Multiset<Integer> lateStreamFailures = HashMultiset.create();
 
@@ -52,6 +53,16 @@ public final class ErrorTally {
         this.committee = committee;
         this.clockMillis = clockMillis;
         this.silenceMillis = silenceMillis;
+        pauseDetector = new PauseDetector(clockMillis);
+    }
+
+    /** Restarts ANSWER_TIMEOUT_MILLIS after a pause. An owner that calls it follows {@link PauseDetector#STEP_INTERVAL_MILLIS}. */
+    public void recordStep() {
+        long deadlineMillis = pauseDetector.recordStep() + ANSWER_TIMEOUT_MILLIS;
+        if (deadlineMillis > answerDeadlineMillis) {
+            answerDeadlineMillis = deadlineMillis;
+            lateStreamFailures.clear();
+        }
     }
 
     public void addError(int validatorIndex, ClientException error) {

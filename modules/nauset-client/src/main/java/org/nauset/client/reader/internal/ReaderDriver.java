@@ -176,6 +176,7 @@ public final class ReaderDriver implements AutoCloseable {
             }
             try {
                 checkOpen();
+                errors.recordStep();
                 event.run();
                 updateValidators();
                 if (pinnedIndex == null) {

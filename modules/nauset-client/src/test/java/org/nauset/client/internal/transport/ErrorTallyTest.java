@@ -31,6 +31,21 @@ class ErrorTallyTest {
     }
 
     @Test
+    void countsNoPauseOfItsOwnerAsSilence() {
+        addErrors(ErrorCode.PRUNED, 0, 1, 2, 3, 4, 5);
+        nowMillis += 15_000;
+        silenceMillis = 15_000;
+        for (int stepIndex = 0; stepIndex < 10; stepIndex++) {
+            errors.recordStep();
+            assertThat(errors.findPrunedError()).isNull();
+            nowMillis += 1000;
+        }
+
+        errors.recordStep();
+        assertThat(errors.findPrunedError()).hasMessageStartingWith("PRUNED");
+    }
+
+    @Test
     void concludesPrunedOnlyAfterAQuorumAndANewFailureOfEveryOtherValidator() {
         addErrors(ErrorCode.UNAVAILABLE, 0, 1, 2, 3, 4, 5, 6);
         addErrors(ErrorCode.PRUNED, 0, 1, 2, 3);

@@ -50,6 +50,9 @@ Alternately with `cbb17fb`, 15 s per load. Each commit ran its own load generato
 | `cbb17fb`, SQLite | 2 to 4 | 243 to 284 (six runs) |
 | `cbb17fb`, PostgreSQL | 3 to 5 | 244 to 355 |
 | `34a88660`, SQLite | Not recorded | 491, 580, 601 |
+| `ea1af7fc`, PostgreSQL | 208, 203 | 642, 838; in a third run, 27,653 of 630,000 payments got no receipt |
+| `cbb17fb`, PostgreSQL, a later series | 7, 3, 3 | 307, 247, 276 |
+| `c1833291`, PostgreSQL, that series | 210, 225, 212 | 1,167, 727, 759; every payment was final once |
 
-The whole benchmark used 22% more CPU time at `34a88660`. [The manual](../docs/performance.md#http-gateway-and-export) has the runs of `ea1af7fc`. In its failed
-run only the end of the output was kept, so the cause was [reproduced separately](bug-overloaded-http-gateway-drops-requests.md).
+The whole benchmark used 22% more CPU time at `34a88660`, and 15% more at `c1833291`. Of the failed run only the end of the output was kept, so it is an inference
+that it met the overload defects that `59cf1a56` fixed. That commit also caps the load generator's connections.

@@ -15,6 +15,9 @@ And if the marker was pruned, A could take it for that of its own interrupted st
 3. A later marker seals its fence only if that first marker is final. An independent tester (a model) paid twice with a first version, which also took a marker above an unsealed
    fence for the first.
 4. Another journal's marker counts as a foreign entry, which voids the seal. That tester noted that replaying it moves the first marker above the other journal's.
+5. The first marker must also be the highest final number. A second independent tester (a model) paid twice when it was ordered after the newer copy had sealed, so that both sealed.
+
+The argument for the seal has thus failed three times, and has no proof.
 
 **Rejected.** Holding the rows until the instance's own marker is final never ends at the limit of gaps. Treating every pruned marker as foreign gives 410 to the pending keys of each
 intact journal that is killed during its start.
@@ -24,7 +27,7 @@ tag may be final and its instruction withheld, so a pruned number may be its pay
 `journalThatWasKilledDuringTwoStarts...` are expected to fail.
 
 **Test.** `SqliteGatewayTest.failbackPaysNoRowBelowTheMarkerOfAnInterruptedFence` (fixes 1 and 2) and `fenceAboveALostMarkerIsNotSealed` (fix 3), and the tester's
-`finalMarkerAboveAnUnsealedFenceSealsNothing` (fix 3) and `firstMarkerAboveANewerCopysMarkerLeadsToNoSecondPayment` (fix 4).
+`finalMarkerAboveAnUnsealedFenceSealsNothing` (fix 3) and `firstMarkerAboveANewerCopysMarkerLeadsToNoSecondPayment` (fix 4). `lateFirstMarkerSealsNoFence` pays twice without fix 5.
 
 **Cost.** A journal whose first start loses its marker, and whose second is killed during its fence, now refuses unknown keys after pruning. A reservation shrinks more slowly.
 A journal does not tell an older copy's marker from its lost successor's. So a restored backup also cancels its open keys if that successor had ordered a marker: in an independent

@@ -95,11 +95,15 @@ final class Fence {
         return true;
     }
 
-    /** After pruning, a newer copy of the journal can tell only the first marker from its own, so that one must be final. */
+    /**
+     * After pruning, a newer copy of the journal can tell only the first marker from its own, so that one must be final. A higher
+     * final number may be that copy's marker, with which it sealed its own fence earlier.
+     */
     boolean canSealFence(GatewayStart history) {
         return isTagFinal
                 && (isInheritedFenceSealed
                         || (inheritedMarkerSequence != 0
+                                && history.nextSequence() == inheritedMarkerSequence + 1
                                 && HistoryDiscovery.isFinal(inheritedMarkerSequence, history)));
     }
 

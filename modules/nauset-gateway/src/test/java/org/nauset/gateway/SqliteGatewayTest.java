@@ -549,6 +549,33 @@ class SqliteGatewayTest extends DurableGatewayContract {
         assertOrderedOnce(1);
     }
 
+    /** The replica's first marker is ordered after the newer copy has recorded its own, and both are pruned. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateFirstMarkerSealsNoFence(boolean isFirstMarkerOrdered) throws Exception {
+        long tagSequence = leaveKeyThatTheReplicaLacks(0);
+        long firstMarkerSequence = tagSequence + MIN_RESERVED_COUNT;
+        interruptFence("replica");
+        interruptFence("replica");
+        recordOnlyTheMarker("a", firstMarkerSequence + 2);
+        interruptFence("a");
+        interruptFence("a");
+        if (isFirstMarkerOrdered) {
+            orderCancellation(firstMarkerSequence);
+        }
+        pruneHistory();
+        orderOnlyTheReplicasMarker(firstMarkerSequence + 2 * (MIN_RESERVED_COUNT + 1L));
+        pruneHistory();
+        decideOnlyThePendingKey(tagSequence);
+        pruneHistory();
+
+        waitForResult(openActiveGateway("replica")
+                .submit("k0", createPayload(0))
+                .thenCompose(DurableSubmission::outcome)
+                .handle((outcome, failure) -> true));
+        assertOrderedOnce(1);
+    }
+
     @Test
     void taggedOrphansWithAnEqualPayloadAreReadOncePerSession() throws Exception {
         int orphanCount = 200;
@@ -781,9 +808,13 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     private void orderOnlyTheReplicasMarker(long markerSequence) throws Exception {
+        recordOnlyTheMarker("replica", markerSequence);
+    }
+
+    private void recordOnlyTheMarker(String journalName, long markerSequence) throws Exception {
         int endOrdinal = cluster.getLedger().getEntries().size() + 1;
         censorSequences(sequence -> sequence != markerSequence);
-        DurableGateway gateway = openFencingGateway("replica");
+        DurableGateway gateway = openFencingGateway(journalName);
         FakeCluster.waitUntil(() -> gateway.getStatus().detail().endsWith("ordinal=" + endOrdinal));
         closeConnections(gateway);
     }

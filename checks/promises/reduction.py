@@ -138,12 +138,24 @@ class GatewayReducer(Reducer):
         # By member and the second of the scheduled send: the counts of all receipts and of the late ones.
         self.member_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
         self.member_late_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        # By the index of a stopped gateway.
+        self.crash_micros: dict[int, int] = {}
+        # By gateway index and sequence: for how long the gateway was stopped while the submission was open.
+        self.stopped_micros: Counter[tuple[int, int]] = Counter()
 
     def read_origin(self, unix_millis):
         self.origin_unix_millis = int(unix_millis)
 
-    def read_start(self, _time_micros, gateway_index):
-        self.get_stream(int(gateway_index))
+    def read_start(self, time_micros, gateway_text):
+        gateway_index = int(gateway_text)
+        self.get_stream(gateway_index)
+        if gateway_index in self.crash_micros:
+            stopped_micros = int(time_micros) - self.crash_micros.pop(gateway_index)
+            for sequence in self.open_submissions[gateway_index]:
+                self.stopped_micros[gateway_index, sequence] += stopped_micros
+
+    def read_crash(self, time_micros: str, gateway_text: str) -> None:
+        self.crash_micros[int(gateway_text)] = int(time_micros)
 
     def read_checkpoint(self, text):
         self.checkpoints.append(b64decode(text))
@@ -179,11 +191,13 @@ class GatewayReducer(Reducer):
         if ((leaf.client_id, leaf.member_index), leaf.kind, leaf.payload_digest) != expected:
             self.violations.add_violation("authentic_entry", f"{subject} matches no open submission")
         else:
-            self.record_times(leaf.member_index, scheduled_micros, int(time_micros), header)
+            stopped_micros = self.stopped_micros.pop((gateway_index, leaf.sequence), 0)
+            self.record_times(leaf.member_index, scheduled_micros, int(time_micros), stopped_micros, header)
 
-    def record_times(self, member_index, scheduled_micros, arrival_micros, header):
+    def record_times(self, member_index, scheduled_micros, arrival_micros, stopped_micros, header):
         seconds = scheduled_micros // 1_000_000
-        bucket_millis = -((scheduled_micros - arrival_micros) // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
+        latency_micros = arrival_micros - scheduled_micros - stopped_micros
+        bucket_millis = -(-latency_micros // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
         self.latencies[seconds][bucket_millis] += 1
         self.member_counts[member_index][seconds] += 1
         if bucket_millis > MAX_P99_MILLIS:

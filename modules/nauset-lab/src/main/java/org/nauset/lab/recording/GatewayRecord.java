@@ -35,6 +35,10 @@ public final class GatewayRecord implements AutoCloseable {
         file.writeLine("start", timeMicros, gatewayIndex);
     }
 
+    public void writeCrash(long timeMicros, int gatewayIndex) {
+        file.writeLine("crash", timeMicros, gatewayIndex);
+    }
+
     public void writeSubmission(long scheduledMicros, int gatewayIndex, long sequence, Bytes payload) {
         file.writeLine("submit", scheduledMicros, gatewayIndex, sequence, payload);
     }

@@ -138,10 +138,8 @@ class GatewayReducer(Reducer):
         # By member and the second of the scheduled send: the counts of all receipts and of the late ones.
         self.member_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
         self.member_late_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
-        # By the index of a stopped gateway.
-        self.crash_micros: dict[int, int] = {}
-        # By gateway index and sequence: for how long the gateway was stopped while the submission was open.
-        self.stopped_micros: Counter[tuple[int, int]] = Counter()
+        # By gateway index and sequence: the restart at which an open submission was last resent.
+        self.resend_micros: dict[tuple[int, int], int] = {}
 
     def read_origin(self, unix_millis):
         self.origin_unix_millis = int(unix_millis)
@@ -149,13 +147,16 @@ class GatewayReducer(Reducer):
     def read_start(self, time_micros, gateway_text):
         gateway_index = int(gateway_text)
         self.get_stream(gateway_index)
-        if gateway_index in self.crash_micros:
-            stopped_micros = int(time_micros) - self.crash_micros.pop(gateway_index)
-            for sequence in self.open_submissions[gateway_index]:
-                self.stopped_micros[gateway_index, sequence] += stopped_micros
+        for sequence in self.open_submissions[gateway_index]:
+            self.resend_micros[gateway_index, sequence] = int(time_micros)
 
     def read_crash(self, time_micros: str, gateway_text: str) -> None:
-        self.crash_micros[int(gateway_text)] = int(time_micros)
+        """An open submission that is already late counts now, and again when it is resent."""
+        gateway_index = int(gateway_text)
+        for sequence, (scheduled_micros, _) in self.open_submissions[gateway_index].items():
+            send_micros = self.resend_micros.get((gateway_index, sequence), scheduled_micros)
+            if int(time_micros) - send_micros > 1000 * MAX_P99_MILLIS:
+                self.record_latency(self.gateways[gateway_index][1], send_micros, int(time_micros))
 
     def read_checkpoint(self, text):
         self.checkpoints.append(b64decode(text))
@@ -191,17 +192,20 @@ class GatewayReducer(Reducer):
         if ((leaf.client_id, leaf.member_index), leaf.kind, leaf.payload_digest) != expected:
             self.violations.add_violation("authentic_entry", f"{subject} matches no open submission")
         else:
-            stopped_micros = self.stopped_micros.pop((gateway_index, leaf.sequence), 0)
-            self.record_times(leaf.member_index, scheduled_micros, int(time_micros), stopped_micros, header)
+            send_micros = self.resend_micros.pop((gateway_index, leaf.sequence), scheduled_micros)
+            self.record_latency(leaf.member_index, send_micros, int(time_micros))
+            self.record_times(scheduled_micros, int(time_micros), header)
 
-    def record_times(self, member_index, scheduled_micros, arrival_micros, stopped_micros, header):
-        seconds = scheduled_micros // 1_000_000
-        latency_micros = arrival_micros - scheduled_micros - stopped_micros
-        bucket_millis = -(-latency_micros // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
+    def record_latency(self, member_index: int, send_micros: int, arrival_micros: int) -> None:
+        seconds = send_micros // 1_000_000
+        bucket_millis = -((send_micros - arrival_micros) // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
         self.latencies[seconds][bucket_millis] += 1
         self.member_counts[member_index][seconds] += 1
         if bucket_millis > MAX_P99_MILLIS:
             self.member_late_counts[member_index][seconds] += 1
+
+    def record_times(self, scheduled_micros, arrival_micros, header):
+        seconds = scheduled_micros // 1_000_000
         block_millis = header.timestamp_millis - self.origin_unix_millis
         self.postdated_millis = max(self.postdated_millis, block_millis - arrival_micros // 1000)
         self.backdated_millis[seconds] = max(self.backdated_millis[seconds], scheduled_micros // 1000 - block_millis)

@@ -7,11 +7,11 @@
 **Cause.** The check was wrong. All 98 were sent in the second in which the scenario crashed that member's gateways for 5.1 s. The slowest receipt arrived after 5.4 s,
 so about 0.3 s after the restart.
 
-**Failed attempt.** Subtracting the gateway's downtime is not enough. With seed 4091803, gateways restart during an outage of all validators, which then counted as
-latency of a second with a quorum.
+**Failed attempts.** Subtracting the gateway's downtime is not enough. With seed 4091803, gateways restart during an outage of all validators, which then counted as
+latency of a second with a quorum. Timing each resend anew was weaker than the promise: an independent reviewer (a model) hid 5.8 s with one restart.
 
-**Fix.** The record has each crash. An open instruction is late if it had waited over 3 s by then. Its resend is a submission of the restart's second, with the same
-3 s. The limits, the scenarios and the seeds are unchanged.
+**Fix.** The record has each crash. An instruction has one latency, its gateway's total running time, which counts for the second of the send or resend after which it
+became late or final. The limits, the scenarios and the seeds are unchanged.
 
 **Test.** That command, with both seeds.
 

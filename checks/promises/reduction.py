@@ -40,6 +40,17 @@ def parse_leaf(fields, payload_digest):
     )
 
 
+def measure_latency(scheduled_micros: int, downtimes: list[tuple[int, int]], arrival_micros: int) -> tuple[int, int]:
+    """Returns the send or resend after which the instruction became late or final, and its gateway's total running time."""
+    send_micros = scheduled_micros
+    stopped_micros = 0
+    for crash_micros, restart_micros in downtimes:
+        if crash_micros - scheduled_micros - stopped_micros <= 1000 * MAX_P99_MILLIS:
+            send_micros = restart_micros
+        stopped_micros += restart_micros - crash_micros
+    return send_micros, arrival_micros - scheduled_micros - stopped_micros
+
+
 class ClientStream:
     """The leaves of one gateway, in the order in which a record lists them."""
 
@@ -138,8 +149,10 @@ class GatewayReducer(Reducer):
         # By member and the second of the scheduled send: the counts of all receipts and of the late ones.
         self.member_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
         self.member_late_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
-        # By gateway index and sequence: the restart at which an open submission was last resent.
-        self.resend_micros: dict[tuple[int, int], int] = {}
+        # By the index of a stopped gateway.
+        self.crash_micros: dict[int, int] = {}
+        # By gateway index and sequence: the times of each crash and restart while the submission was open.
+        self.downtimes: defaultdict[tuple[int, int], list[tuple[int, int]]] = defaultdict(list)
 
     def read_origin(self, unix_millis):
         self.origin_unix_millis = int(unix_millis)
@@ -147,16 +160,13 @@ class GatewayReducer(Reducer):
     def read_start(self, time_micros, gateway_text):
         gateway_index = int(gateway_text)
         self.get_stream(gateway_index)
-        for sequence in self.open_submissions[gateway_index]:
-            self.resend_micros[gateway_index, sequence] = int(time_micros)
+        if gateway_index in self.crash_micros:
+            downtime = self.crash_micros.pop(gateway_index), int(time_micros)
+            for sequence in self.open_submissions[gateway_index]:
+                self.downtimes[gateway_index, sequence].append(downtime)
 
     def read_crash(self, time_micros: str, gateway_text: str) -> None:
-        """An open submission that is already late counts now, and again when it is resent."""
-        gateway_index = int(gateway_text)
-        for sequence, (scheduled_micros, _) in self.open_submissions[gateway_index].items():
-            send_micros = self.resend_micros.get((gateway_index, sequence), scheduled_micros)
-            if int(time_micros) - send_micros > 1000 * MAX_P99_MILLIS:
-                self.record_latency(self.gateways[gateway_index][1], send_micros, int(time_micros))
+        self.crash_micros[int(gateway_text)] = int(time_micros)
 
     def read_checkpoint(self, text):
         self.checkpoints.append(b64decode(text))
@@ -192,13 +202,13 @@ class GatewayReducer(Reducer):
         if ((leaf.client_id, leaf.member_index), leaf.kind, leaf.payload_digest) != expected:
             self.violations.add_violation("authentic_entry", f"{subject} matches no open submission")
         else:
-            send_micros = self.resend_micros.pop((gateway_index, leaf.sequence), scheduled_micros)
-            self.record_latency(leaf.member_index, send_micros, int(time_micros))
+            downtimes = self.downtimes.pop((gateway_index, leaf.sequence), [])
+            self.record_latency(leaf.member_index, *measure_latency(scheduled_micros, downtimes, int(time_micros)))
             self.record_times(scheduled_micros, int(time_micros), header)
 
-    def record_latency(self, member_index: int, send_micros: int, arrival_micros: int) -> None:
+    def record_latency(self, member_index: int, send_micros: int, latency_micros: int) -> None:
         seconds = send_micros // 1_000_000
-        bucket_millis = -((send_micros - arrival_micros) // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
+        bucket_millis = -(-latency_micros // (1000 * LATENCY_BUCKET_MILLIS)) * LATENCY_BUCKET_MILLIS
         self.latencies[seconds][bucket_millis] += 1
         self.member_counts[member_index][seconds] += 1
         if bucket_millis > MAX_P99_MILLIS:

@@ -85,3 +85,14 @@ Repeats of an enrolment are obsolete only once it is ordered, so each validator 
 
 A design, not built: link a flooder's unit only once it is attested, and likewise any unit that
 descends from one. Such units would then use spare CPU time before their ordering, and no block would wait for them.
+
+## Still open
+
+One run each of the files in `scenarios/faults`, on commit `f9b1e019` and an otherwise idle machine with 32 cores. Nothing was refused or unfinished.
+
+| Scenario | Worst window's p99 (ms) |
+|---|---|
+| `flood-instructions.json` | 2,885 |
+| `flood-enrolments.json` | **4,487** |
+
+The second run used 15 cores on average. Its miss was not traced, and has no deterministic test.

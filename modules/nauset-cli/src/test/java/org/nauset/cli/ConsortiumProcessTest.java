@@ -26,7 +26,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The life of a consortium of four, as processes: ceremony, enrolment, a move with a new TLS key, and revocation. */
@@ -65,7 +65,7 @@ class ConsortiumProcessTest {
                                 "--wait-for-epoch=1")
                         .assertSuccess()
                         .output())
-                .contains("\"protocol_version\":" + Committee.NEWEST_PROTOCOL_VERSION);
+                .contains("\"protocol_version\":" + ProtocolRules.NEWEST_VERSION);
 
         Path gatewayConfig = createClient("gateway");
         Path readerConfig = createClient("reader");

@@ -27,7 +27,7 @@ import org.nauset.client.gateway.Outcome;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The procedures of docs/reconfiguration.md, on validator processes. */
@@ -54,7 +54,7 @@ class ReconfigureProcessTest {
             startValidator(index);
         }
         submitPayment("gateways/3.toml");
-        assertThat(waitForEpoch(1).get("protocol_version").asInt()).isEqualTo(Committee.NEWEST_PROTOCOL_VERSION);
+        assertThat(waitForEpoch(1).get("protocol_version").asInt()).isEqualTo(ProtocolRules.NEWEST_VERSION);
         cancelChangeThatWaitsForValidator3();
         runCommand("client init --dir=$D/second --role=gateway --genesis=$D/genesis.json --member=member-0")
                 .assertSuccess();

@@ -36,10 +36,10 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.file.GenesisFile;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.ManualExecutors;
 import org.nauset.storage.StoreSettings;
@@ -177,8 +177,8 @@ class StoredFormatTest {
                         .verifySignature(
                                 cluster.getSigningContext(),
                                 cluster.getValidatorKeys().get(unit.getHeader().creator())))
-                .flatMap(unit -> UnitPayload.parseEnvelopes(
-                        unit.payload(), genesis.parameters(), Committee.NEWEST_PROTOCOL_VERSION))
+                .flatMap(unit ->
+                        UnitPayload.parseEnvelopes(unit.payload(), genesis.parameters(), ProtocolRules.NEWEST_VERSION))
                 .isNotEmpty();
         assertThat(units.stream()
                         .filter(unit -> unit.getHeader().creator() == 0)

@@ -33,9 +33,9 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The binary input from peers and clients. */
 class MessageFuzzTest {
@@ -60,7 +60,7 @@ class MessageFuzzTest {
     void fuzzEnvelope(byte[] input) throws Exception {
         FuzzSupport.checkParser(input, MalformedException.class, () -> {
             Envelope envelope = Envelope.decode(Bytes.wrap(input));
-            envelope.checkLimits(SampleValues.GENESIS.parameters(), Committee.NEWEST_PROTOCOL_VERSION);
+            envelope.checkLimits(SampleValues.GENESIS.parameters(), ProtocolRules.NEWEST_VERSION);
             // The core calls this on a worker, where any exception would stop the validator.
             assertThatCode(() -> REGISTRY.verifyEnvelope(envelope)).doesNotThrowAnyException();
         });
@@ -73,7 +73,7 @@ class MessageFuzzTest {
                 input,
                 MalformedException.class,
                 () -> UnitPayload.parseEnvelopes(
-                        Bytes.wrap(input), SampleValues.GENESIS.parameters(), Committee.NEWEST_PROTOCOL_VERSION));
+                        Bytes.wrap(input), SampleValues.GENESIS.parameters(), ProtocolRules.NEWEST_VERSION));
     }
 
     /** Any validator can put a record in a unit, and another exception would stop all validators at that block. */

@@ -17,6 +17,7 @@ import org.nauset.client.internal.query.HedgedCaller;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ValidatorStatus;
+import org.nauset.protocol.version.ProtocolRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +62,7 @@ final class CommitteeWatcher implements CommitteeSource {
                 .filter(epoch -> epoch.startHeight() < height)
                 .mapToInt(epoch -> epoch.committee().protocolVersion())
                 .max()
-                .orElse(Committee.FIRST_PROTOCOL_VERSION);
+                .orElse(ProtocolRules.FIRST_VERSION);
     }
 
     @Override
@@ -69,7 +70,7 @@ final class CommitteeWatcher implements CommitteeSource {
         return context.getEpochChain().getEpochs().stream()
                 .anyMatch(epoch -> epoch.committee().epoch() <= 1
                         && epoch.startHeight() < NEW_CLUSTER_HEIGHT
-                        && epoch.committee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION);
+                        && epoch.committee().getRules().hasCancellationTags());
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -267,7 +268,7 @@ final class Session implements CancellationCheck.RowMatcher, AutoCloseable {
             return "the member is at its limit of sequence gaps, at which the gateway's start "
                     + (context.supportsTags()
                             ? "first decides pending_count=" + table.getCount() + " keys"
-                            : "needs protocol_version=" + Committee.TAG_PROTOCOL_VERSION);
+                            : "needs protocol_version=" + ProtocolRules.TAG_VERSION);
         }
         if (link.getGateway() != null) {
             return "the gateway is comparing its journal with the order, at ordinal=" + counters.nextOrdinal;

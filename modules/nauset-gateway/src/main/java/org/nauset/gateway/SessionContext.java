@@ -14,7 +14,7 @@ import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalOwner;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What all sessions of one instance share. */
 record SessionContext(
@@ -84,7 +84,7 @@ record SessionContext(
     }
 
     boolean supportsTags() {
-        return committees.getCommittee().protocolVersion() >= Committee.TAG_PROTOCOL_VERSION;
+        return committees.getCommittee().getRules().hasCancellationTags();
     }
 
     /** Returns null if the newest known committee accepts such an instruction. */
@@ -95,8 +95,8 @@ record SessionContext(
             return "payload_bytes=" + payloadBytes + " exceeds max_payload_bytes=" + maxPayloadBytes;
         }
         int protocolVersion = committees.getCommittee().protocolVersion();
-        return deadline != null && protocolVersion < Committee.EXPIRY_PROTOCOL_VERSION
-                ? "a deadline needs protocol_version=" + Committee.EXPIRY_PROTOCOL_VERSION + "; the cluster has "
+        return deadline != null && protocolVersion < ProtocolRules.DEADLINE_VERSION
+                ? "a deadline needs protocol_version=" + ProtocolRules.DEADLINE_VERSION + "; the cluster has "
                         + protocolVersion
                 : null;
     }

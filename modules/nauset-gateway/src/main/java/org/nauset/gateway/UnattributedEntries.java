@@ -12,7 +12,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.version.ProtocolRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +55,7 @@ final class UnattributedEntries {
             counters.firstSessionTagSequence = Long.MAX_VALUE;
         }
         if (Tags.isUntaggedCancellation(leaf)
-                && context.committees().getProtocolVersion(header.height()) < Committee.TAG_PROTOCOL_VERSION) {
+                && context.committees().getProtocolVersion(header.height()) < ProtocolRules.TAG_VERSION) {
             counters.hasUntaggedSession = true;
         }
         Tags.Kind tagKind = Tags.findKind(leaf);

@@ -31,8 +31,8 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What holds on every database. */
 abstract class DurableGatewayContract extends StaleJournalContract {
@@ -280,7 +280,7 @@ abstract class DurableGatewayContract extends StaleJournalContract {
 
     @Test
     void deadlineIsNeverAcceptedInProtocolVersion1() throws Exception {
-        committees.protocolVersion = Committee.FIRST_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.FIRST_VERSION;
         DurableGateway gateway = openActiveGateway("a");
         committees.isActivationExpected = true;
         assertRefused(gateway.submit("k0", createPayload(0), Instant.now()), ErrorCode.MALFORMED);

@@ -3,10 +3,11 @@ package org.nauset.gateway;
 import java.util.concurrent.CompletableFuture;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** A committee whose version and limits a test changes. The fake validators check none of them. */
 final class FakeCommittees implements CommitteeSource {
-    volatile int protocolVersion = Committee.NEWEST_PROTOCOL_VERSION;
+    volatile int protocolVersion = ProtocolRules.NEWEST_VERSION;
     /** The blocks up to this height were ordered before protocol version 3. */
     volatile long lastUntaggedHeight;
 
@@ -47,12 +48,12 @@ final class FakeCommittees implements CommitteeSource {
 
     @Override
     public int getProtocolVersion(long height) {
-        return height <= lastUntaggedHeight ? Committee.EXPIRY_PROTOCOL_VERSION : protocolVersion;
+        return height <= lastUntaggedHeight ? ProtocolRules.DEADLINE_VERSION : protocolVersion;
     }
 
     @Override
     public boolean hasStartedWithTags() {
-        return isActivationEarly || getProtocolVersion(1) >= Committee.TAG_PROTOCOL_VERSION;
+        return isActivationEarly || getProtocolVersion(1) >= ProtocolRules.TAG_VERSION;
     }
 
     @Override

@@ -33,8 +33,8 @@ import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
 
 class SqliteGatewayTest extends DurableGatewayContract {
     @TempDir
@@ -126,7 +126,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Committee.FIRST_PROTOCOL_VERSION, Committee.EXPIRY_PROTOCOL_VERSION})
+    @ValueSource(ints = {ProtocolRules.FIRST_VERSION, ProtocolRules.DEADLINE_VERSION})
     void journalsThatStartTogetherWithoutTagsPayOnce(int protocolVersion) throws Exception {
         committees.protocolVersion = protocolVersion;
         setBehavior(Behavior.CENSOR);
@@ -161,7 +161,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @CsvSource({"false, false", "false, true", "true, false"})
     void keyThatIsCancelledDuringAnotherJournalsFenceIsNotPaid(boolean isRowCopied, boolean isInterrupted)
             throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "early");
         setBehavior(Behavior.CENSOR);
@@ -182,7 +182,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
     @Test
     void cancellationAfterAnotherJournalsMarkerIsNotAnswered() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
         long sequence = submitKeys(first, 0, 1).get(0).sequence();
@@ -199,14 +199,14 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
     @Test
     void tagOfTheJournalsInterruptedFenceDisplacesNoRow() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
         long lastSequence =
                 submitKeys(first, 0, MAX_KEY_COUNT).get(MAX_KEY_COUNT - 1).sequence();
         waitForResult(first.cancel("k0"));
         endCensorship(first);
-        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.TAG_VERSION;
         cluster.getLedger().delayedSequences = sequence -> sequence > lastSequence;
         setBehavior(Behavior.WITHHOLD);
         DurableGateway second = openFencingGateway("a");
@@ -223,7 +223,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
     @Test
     void restoredRowsKeepTheirReceiptsAfterALostCancellation() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
         submitKeys(first, 0, MAX_KEY_COUNT);
@@ -240,9 +240,9 @@ class SqliteGatewayTest extends DurableGatewayContract {
 
     @Test
     void lostUntaggedPaymentAboveAKeysTagRefusesUnknownKeys() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
-        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.TAG_VERSION;
         payAndCommitKeys(first, 1);
         first.close();
         orderEntry(EntryKind.INSTRUCTION, cluster.getLedger().getEntries().size(), createPayload(1));
@@ -298,7 +298,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @ParameterizedTest
     @CsvSource({"256, 256", "65536, 512"})
     void markerOfALongFenceIsNearItsLowestOpenNumber(int sequenceWindow, int expectedDistance) throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         committees.sequenceWindow = sequenceWindow;
         markerOffsets = FenceMarker.drawOffsets();
         openActiveGateway("a").close();
@@ -312,7 +312,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Committee.EXPIRY_PROTOCOL_VERSION, Committee.TAG_PROTOCOL_VERSION})
+    @ValueSource(ints = {ProtocolRules.DEADLINE_VERSION, ProtocolRules.TAG_VERSION})
     void journalThatWasKilledDuringItsMarkerAcceptsNewKeysAfterPruning(int protocolVersion) throws Exception {
         committees.protocolVersion = protocolVersion;
         interruptFence("a");
@@ -335,7 +335,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
             value = "without tags, a pruned entry under a fenced number may be the withheld payment of a lost key",
             withExceptions = CompletionException.class)
     void journalThatWasKilledDuringAFenceWithoutTagsAcceptsNewKeysAfterPruning() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         interruptFenceAfterItsMarker(0);
         pruneHistory();
 
@@ -665,7 +665,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @ValueSource(booleans = {false, true})
     void keyThatWasPendingBelowAPrunedFenceHasAnUnknownOutcomeUnlessItsInstructionWins(boolean isWithheld)
             throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         setBehavior(Behavior.CENSOR);
         long keySequence = submitKeys(first, 0, 1).get(0).sequence();
@@ -703,7 +703,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
         if (hasTag) {
             orderEntry(EntryKind.CANCELLATION, 0, createKeyTag(Tags.Kind.KEY, "k0"));
         } else {
-            committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+            committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         }
         cluster.getLedger().delayedSequences = sequence -> sequence == 1;
         queueEntry(EntryKind.INSTRUCTION, 1, createPayload(0));
@@ -715,14 +715,14 @@ class SqliteGatewayTest extends DurableGatewayContract {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Committee.EXPIRY_PROTOCOL_VERSION, Committee.TAG_PROTOCOL_VERSION})
+    @ValueSource(ints = {ProtocolRules.DEADLINE_VERSION, ProtocolRules.TAG_VERSION})
     void startAtTheGapLimitNeedsProtocolVersion3(int protocolVersion) throws Exception {
         committees.protocolVersion = protocolVersion;
         cluster.getLedger().isAtGapLimit = true;
         DurableGateway gateway = openFencingGateway("a");
-        if (protocolVersion < Committee.TAG_PROTOCOL_VERSION) {
+        if (protocolVersion < ProtocolRules.TAG_VERSION) {
             FakeCluster.waitUntil(() -> gateway.getStatus().detail().contains("limit of sequence gaps"));
-            committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+            committees.protocolVersion = ProtocolRules.TAG_VERSION;
         }
 
         waitForPhase(gateway, DurableStatus.Phase.ACTIVE);
@@ -732,7 +732,7 @@ class SqliteGatewayTest extends DurableGatewayContract {
     @Test
     @ExpectedToFail(value = "an untagged marker needs gaps", withExceptions = AssertionError.class)
     void startsAtTheGapLimitBeforeProtocolVersion3() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         cluster.getLedger().isAtGapLimit = true;
         DurableGateway gateway = openFencingGateway("a");
 

@@ -35,8 +35,8 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What holds on every database after the journal has lost rows. */
 abstract class StaleJournalContract extends GatewayFixture {
@@ -163,7 +163,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void failbackDoesNotTakeTheOtherJournalsFenceForAnUntaggedCancellation() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
@@ -180,7 +180,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void runningInstanceDoesNotTakeAnotherFenceForAnUntaggedCancellation() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway gateway = openActiveGateway("a");
         setBehavior(Behavior.WITHHOLD);
         // The last row is not signed before the first one's receipt.
@@ -199,7 +199,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void unsignedRowOfAnAbandonedJournalTakesNoOtherKeysReceipt(boolean isExpiry) throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         Instant deadline = isExpiry ? Instant.ofEpochSecond(1) : null;
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
@@ -226,7 +226,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void failbackNoticesAFenceThatCoversOnlyRequestedCancellations() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
@@ -281,13 +281,13 @@ abstract class StaleJournalContract extends GatewayFixture {
         submitKeys(first, 0, 1);
         endCensorship(first);
         setBehavior(Behavior.SILENT);
-        committees.protocolVersion = Committee.FIRST_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.FIRST_VERSION;
         startTimeout = Duration.ZERO;
         DurableGateway second = openGateway(getJournal("a"), 0);
         waitForPhase(second, Phase.RECOVERING);
         waitForResult(second.cancel("k0"));
         second.close();
-        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.TAG_VERSION;
         setBehavior(Behavior.HONEST);
         DurableGateway third = openActiveGateway("a");
         Outcome expected = waitForOutcome(third.find("k0"));
@@ -325,7 +325,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lostUntaggedPaymentRefusesUnknownKeys(boolean isOrderedAfterActivation) throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "backup");
         payKeys(first, 0, 1);
@@ -333,7 +333,7 @@ abstract class StaleJournalContract extends GatewayFixture {
         first.close();
         if (isOrderedAfterActivation) {
             committees.lastUntaggedHeight = paymentHeight - 1;
-            committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+            committees.protocolVersion = ProtocolRules.TAG_VERSION;
         }
 
         DurableGateway second = openActiveGateway("backup");
@@ -345,12 +345,12 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void restoreOnAnUpgradedClusterAcceptsNewKeysIfTheLostOnesHaveTags() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
         executeBackup("a", "backup");
         committees.lastUntaggedHeight = getHeight(first, "k0");
-        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.TAG_VERSION;
         payKeys(first, 1, 2);
         waitForOutcome(first.submit("expired", createPayload(9), Instant.ofEpochSecond(1)));
         first.close();
@@ -364,7 +364,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     void lostCancellationThatWasInFlightDuringTheActivationRefusesUnknownKeys(boolean isActivationEarly)
             throws Exception {
         committees.isActivationEarly = isActivationEarly;
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
         executeBackup("a", "backup");
@@ -372,7 +372,7 @@ abstract class StaleJournalContract extends GatewayFixture {
         setBehavior(Behavior.CENSOR);
         long sequence = submitKeys(first, 1, 1).get(0).sequence();
         endCensorship(first);
-        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.TAG_VERSION;
         FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(sequence));
 
         assertAmbiguous(openActiveGateway("backup"), 1);
@@ -494,7 +494,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void equalPayloadWithoutATagIsRefusedUnlessItNamesTheKey() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         Outcome monday = waitForOutcome(first.submit("monday", createPayload(1)));
         payKeys(first, 0, 1);
@@ -740,7 +740,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void unsignedRowTakesNoOtherKeysReceiptAfterAPrunedRevocation() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
@@ -762,7 +762,7 @@ abstract class StaleJournalContract extends GatewayFixture {
     @ParameterizedTest
     @ValueSource(strings = {"cancellation", "cancellation of a saved row", "expiry"})
     void lostUntaggedOutcomeRefusesUnknownKeysForTheRetention(String lostOutcome) throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
         executeBackup("a", "backup");
@@ -782,7 +782,7 @@ abstract class StaleJournalContract extends GatewayFixture {
         second.close();
         // Only the key's own entry is from before the activation.
         committees.lastUntaggedHeight = outcome.receipt().checkpoint().header().height();
-        committees.protocolVersion = Committee.TAG_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.TAG_VERSION;
 
         for (int startIndex = 0; startIndex < 2; startIndex++) {
             DurableGateway restored = openActiveGateway(backupName);
@@ -800,7 +800,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void restoreWithoutALostEntryAcceptsNewKeysInProtocolVersion2() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         markerOffsets = List.of(1, 3);
         interruptFence("a");
         FakeCluster.waitForOutcome(cluster.openGateway(0).cancel(MIN_RESERVED_COUNT + 1));
@@ -819,7 +819,7 @@ abstract class StaleJournalContract extends GatewayFixture {
 
     @Test
     void shorterOfTwoUntaggedFencesAdmitsNoKey() throws Exception {
-        committees.protocolVersion = Committee.EXPIRY_PROTOCOL_VERSION;
+        committees.protocolVersion = ProtocolRules.DEADLINE_VERSION;
         setBehavior(Behavior.CENSOR);
         DurableGateway first = openFencingGateway("a");
         markerOffsets = List.of(0, 1);

@@ -24,6 +24,7 @@ import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Blocking calls to all validators at once, about the change of committee. */
 public final class ChangeClient implements AutoCloseable {
@@ -113,7 +114,7 @@ public final class ChangeClient implements AutoCloseable {
         return callValidators(
                         view.getCommittee(),
                         memberIndex -> Math.max(
-                                Committee.EXPIRY_PROTOCOL_VERSION,
+                                ProtocolRules.DEADLINE_VERSION,
                                 client.getStatus(memberIndex).getNewestProtocolVersion()))
                 .values;
     }

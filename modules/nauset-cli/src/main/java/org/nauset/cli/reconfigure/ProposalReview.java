@@ -18,6 +18,7 @@ import org.nauset.protocol.file.ApprovalFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What a member checks and reads before it signs, beyond the rules that validators enforce. */
 final class ProposalReview {
@@ -38,10 +39,7 @@ final class ProposalReview {
     void checkProposal(boolean allowsManyAbsent) {
         ChangeState.INITIAL.verifyPartialRecord(file.record(), epochs.getNewest(), new NativeKeyDecoder());
         MalformedException.checkRange(
-                "protocol_version",
-                next.protocolVersion(),
-                current.protocolVersion(),
-                Committee.NEWEST_PROTOCOL_VERSION);
+                "protocol_version", next.protocolVersion(), current.protocolVersion(), ProtocolRules.NEWEST_VERSION);
         proposal.checkKeepsBlockTime();
         for (Member member : next.members()) {
             Member previous = current.findMember(member.memberIndex());

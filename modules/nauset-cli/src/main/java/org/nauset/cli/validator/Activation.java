@@ -9,9 +9,9 @@ import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ApprovalFile;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The approved start record with which a new cluster activates the newest protocol version. */
 public record Activation(Epoch firstEpoch, StartRecord record) {
@@ -20,7 +20,7 @@ public record Activation(Epoch firstEpoch, StartRecord record) {
         return new Activation(
                 epoch,
                 new StartRecord(
-                        Proposal.createActivation(epoch.committee(), 0, Committee.NEWEST_PROTOCOL_VERSION),
+                        Proposal.createActivation(epoch.committee(), 0, ProtocolRules.NEWEST_VERSION),
                         Signatures.NONE));
     }
 

@@ -41,6 +41,7 @@ import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.ForkProof;
+import org.nauset.protocol.version.ProtocolRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -385,14 +386,13 @@ public final class EpochRunner {
     private EpochSession.PreparedEpoch prepareEpoch(ClusterContext cluster) {
         Epoch epoch = cluster.getEpoch();
         // An activation needs only a quorum, so it may have passed without this validator.
-        if (epoch.committee().protocolVersion() > Committee.NEWEST_PROTOCOL_VERSION
-                && !epoch.committee().isRemoved(context.ownMemberIndex())) {
+        if (!epoch.committee().getRules().isImplemented() && !epoch.committee().isRemoved(context.ownMemberIndex())) {
             throw new MalformedException(
                     "epoch=%s has protocol_version=%s, but this release supports at most %s; upgrade this validator"
                             .formatted(
                                     epoch.getNumber(),
                                     epoch.committee().protocolVersion(),
-                                    Committee.NEWEST_PROTOCOL_VERSION));
+                                    ProtocolRules.NEWEST_VERSION));
         }
         EpochSecrets secrets = context.secrets();
         if (secrets.recordEnteredEpoch(epoch.getNumber(), getNewestEpoch()) > epoch.getNumber()) {

@@ -44,7 +44,7 @@ public final class ForkFetchPolicy {
         long[] deadlinesMillis = new long[context.getValidatorCount()];
         Arrays.setAll(
                 deadlinesMillis,
-                peer -> context.ports().network().getPeerVersion(peer) == PeerVersion.V1
+                peer -> context.ports().network().getPeerVersion(peer).compareTo(PeerVersion.V1) <= 0
                         ? Long.MIN_VALUE
                         : context.getNowMillis() + PUSH_TIMEOUT_MILLIS);
         pushDeadlinesMillis.put(forker, deadlinesMillis);

@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.PendingUnit;
 import org.nauset.consensus.message.PeerMessage;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.UnitReference;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * Permits a few units of a muted creator without a certificate, so that a fork normally needs no alert. The quota is open
@@ -47,7 +47,7 @@ final class VariantQuota {
      */
     public void openQuota(ForkProof proof, long highestRound, List<PendingUnit> pendingUnits) {
         int forker = proof.getForker();
-        boolean hasOldPeer = context.cluster().getCommittee().protocolVersion() == Committee.FIRST_PROTOCOL_VERSION
+        boolean hasOldPeer = context.cluster().getCommittee().protocolVersion() == ProtocolRules.FIRST_VERSION
                 && IntStream.range(0, context.getValidatorCount())
                         .anyMatch(peer -> peer != context.getOwnIndex()
                                 && !forks.isMuted(peer)

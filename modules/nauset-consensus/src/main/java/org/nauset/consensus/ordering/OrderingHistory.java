@@ -11,7 +11,6 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitReference;
 
 /** The replicated state that follows from the batches alone: ordered units, timestamps and the creator ranking. */
@@ -39,7 +38,7 @@ public final class OrderingHistory {
                 epoch.committee().parameters().priorityTierSize(),
                 epoch.startTimestampMillis(),
                 epoch.startHeight(),
-                epoch.committee().protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION
+                epoch.committee().getRules().datesBlocksByFaultBound()
                         ? epoch.committee().getFaultBound() + 1
                         : epoch.committee().getValidatorCount() / 2 + 1);
     }

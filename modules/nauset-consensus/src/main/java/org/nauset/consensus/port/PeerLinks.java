@@ -23,7 +23,7 @@ public interface PeerLinks {
     void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded);
 
     /**
-     * The version of the newest live connection to peerIndex, or V1 before the first. A message of a type that it does not
+     * The version of the newest live connection to peerIndex, or NOT_CONNECTED before the first. A message of a type that it does not
      * support is dropped for that peer, also from a broadcast.
      */
     PeerVersion getPeerVersion(int peerIndex);

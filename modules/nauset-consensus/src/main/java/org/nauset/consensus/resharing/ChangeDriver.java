@@ -236,7 +236,7 @@ public final class ChangeDriver {
     private @Nullable String findReadinessObstacle(Committee next) {
         if (state.phase() != ChangeState.Phase.PREPARING || next.findRecipient(ownIndex) == null) {
             return null;
-        } else if (next.protocolVersion() > Committee.NEWEST_PROTOCOL_VERSION) {
+        } else if (!next.getRules().isImplemented()) {
             return "its software lacks protocol_version=" + next.protocolVersion();
         }
         try {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * The members and rules of one epoch.
@@ -17,25 +18,14 @@ import org.nauset.protocol.encoding.MalformedException;
  */
 public record Committee(
         int epoch, int protocolVersion, ProtocolParameters parameters, List<Member> members, int nextMemberIndex) {
-    public static final int FIRST_PROTOCOL_VERSION = 1;
-
-    /** The first version in which an instruction can have a deadline. */
-    public static final int EXPIRY_PROTOCOL_VERSION = 2;
-
-    /** The first version in which a cancellation can carry a tag. */
-    public static final int TAG_PROTOCOL_VERSION = 3;
-
-    /** The first version in which f + 1 validators' timestamps date a block, instead of a majority's. */
-    public static final int BLOCK_TIME_PROTOCOL_VERSION = 3;
-
-    /** The highest version that this software can run. */
-    public static final int NEWEST_PROTOCOL_VERSION = TAG_PROTOCOL_VERSION;
+    public static final int EXPIRY_PROTOCOL_VERSION = ProtocolRules.DEADLINE_VERSION;
+    public static final int TAG_PROTOCOL_VERSION = ProtocolRules.TAG_VERSION;
 
     public Committee {
         members = List.copyOf(members);
         Genesis.checkValidatorCount(members.size());
         MalformedException.checkRange("epoch", epoch, 0, Integer.MAX_VALUE - 1);
-        MalformedException.checkRange("protocol_version", protocolVersion, FIRST_PROTOCOL_VERSION, 0xFFFF);
+        MalformedException.checkRange("protocol_version", protocolVersion, ProtocolRules.FIRST_VERSION, 0xFFFF);
         MalformedException.checkRange("next_member_index", nextMemberIndex, members.size(), Member.MAX_MEMBER_COUNT);
         parameters.checkPriorityTierSize(members.size());
         long previousIndex = -1;
@@ -58,6 +48,10 @@ public record Committee(
         writer.writeInt(epoch).writeUnsignedShort(protocolVersion);
         parameters.write(writer);
         writer.writeList(members, Member::write).writeUnsignedShort(nextMemberIndex);
+    }
+
+    public ProtocolRules getRules() {
+        return new ProtocolRules(protocolVersion);
     }
 
     public int getValidatorCount() {

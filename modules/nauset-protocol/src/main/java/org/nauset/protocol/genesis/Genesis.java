@@ -9,6 +9,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * The definition of a cluster. The digest of its canonical encoding is the cluster ID.
@@ -68,7 +69,7 @@ public record Genesis(
     public Committee createCommittee() {
         return new Committee(
                 0,
-                Committee.FIRST_PROTOCOL_VERSION,
+                ProtocolRules.FIRST_VERSION,
                 parameters,
                 IntStream.range(0, members.size())
                         .mapToObj(index -> members.get(index).createMember(index))

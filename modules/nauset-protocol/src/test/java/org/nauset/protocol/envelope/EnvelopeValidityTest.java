@@ -14,8 +14,8 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.genesis.ClientIdentity;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 class EnvelopeValidityTest {
     private static final VerifyingKey PUBLIC_KEY =
@@ -77,8 +77,8 @@ class EnvelopeValidityTest {
         Envelope tagged =
                 signEnvelope(EntryKind.CANCELLATION, 0, List.of(Bytes.EMPTY, samples.createBytes(Envelope.TAG_BYTES)));
 
-        tagged.checkLimits(parameters, Committee.TAG_PROTOCOL_VERSION);
-        assertThatThrownBy(() -> tagged.checkLimits(parameters, Committee.EXPIRY_PROTOCOL_VERSION))
+        tagged.checkLimits(parameters, ProtocolRules.TAG_VERSION);
+        assertThatThrownBy(() -> tagged.checkLimits(parameters, ProtocolRules.DEADLINE_VERSION))
                 .hasMessageContaining("needs protocolVersion=3");
         assertThatThrownBy(() -> signEnvelope(EntryKind.CANCELLATION, 0, List.of(Envelope.EXPIRY_MARKER)))
                 .hasMessageContaining("cancellationBytes=7");
@@ -92,14 +92,14 @@ class EnvelopeValidityTest {
                 parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES - 2 * Integer.BYTES - maximal.getLength();
 
         signEnvelope(EntryKind.INSTRUCTION, 0, List.of(maximal, samples.createBytes(remainingBytes)))
-                .checkLimits(parameters, Committee.NEWEST_PROTOCOL_VERSION);
+                .checkLimits(parameters, ProtocolRules.NEWEST_VERSION);
         assertThatThrownBy(() -> signEnvelope(
                                 EntryKind.INSTRUCTION, 0, List.of(maximal, samples.createBytes(remainingBytes + 1)))
-                        .checkLimits(parameters, Committee.NEWEST_PROTOCOL_VERSION))
+                        .checkLimits(parameters, ProtocolRules.NEWEST_VERSION))
                 .hasMessageContaining("envelopeBytes=");
         assertThatThrownBy(() -> signEnvelope(
                                 EntryKind.INSTRUCTION, 0, List.of(samples.createBytes(maximal.getLength() + 1)))
-                        .checkLimits(parameters, Committee.NEWEST_PROTOCOL_VERSION))
+                        .checkLimits(parameters, ProtocolRules.NEWEST_VERSION))
                 .hasMessageContaining("payloadBytes=");
     }
 

@@ -15,8 +15,8 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 class UnitPayloadBuilderTest {
     private static final ProtocolParameters PARAMETERS = ProtocolParameters.createDefaults(64);
@@ -34,7 +34,7 @@ class UnitPayloadBuilderTest {
                 fillUnit(List.of(first.get(0), second.get(0), first.get(1), first.get(3), second.get(1), first.get(4)));
 
         List<Envelope> merged =
-                UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION);
+                UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, ProtocolRules.NEWEST_VERSION);
 
         assertThat(builder.getEnvelopeIndexes()).containsExactly(0, 1, 0, 2, 1, 2);
         assertThat(merged).extracting(Envelope::getFirstSequence).containsExactly(0L, 0L, 3L);
@@ -64,7 +64,7 @@ class UnitPayloadBuilderTest {
             byte[] changed = encoded.toByteArray();
             changed[index] ^= 1;
             Bytes payload = new ByteWriter().writeBytes(Bytes.wrap(changed)).toBytes();
-            assertThat(UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION))
+            assertThat(UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION))
                     .as("index=%d", index)
                     .noneMatch(envelope -> envelope.verifySignature(CONTEXT, PUBLIC_KEY));
         }
@@ -78,7 +78,7 @@ class UnitPayloadBuilderTest {
             long addedCount = offered.stream().takeWhile(builder::addEnvelope).count();
 
             List<Envelope> merged =
-                    UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION);
+                    UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, ProtocolRules.NEWEST_VERSION);
 
             assertThat(addedCount).isBetween(PARAMETERS.maxUnitBytes() / 20_200L, offered.size() - 1L);
             assertThat(merged.stream()
@@ -96,8 +96,7 @@ class UnitPayloadBuilderTest {
 
         assertThat(payload.slice(0, 12))
                 .isEqualTo(new ByteWriter().writeInt(8).writeLong(1234).toBytes());
-        assertThat(UnitPayload.encode(
-                        UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION)))
+        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION)))
                 .isEqualTo(builder.encodePayload());
     }
 

@@ -17,8 +17,8 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 class UnitValidityTest {
     private static final ProtocolParameters PARAMETERS = SampleValues.GENESIS.parameters();
@@ -75,11 +75,9 @@ class UnitValidityTest {
                 .writeFixedBytes(payload)
                 .toBytes();
 
-        assertThat(UnitPayload.encode(
-                        UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION)))
+        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION)))
                 .isEqualTo(payload);
-        assertThat(UnitPayload.encode(
-                        UnitPayload.parseEnvelopes(extended, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION)))
+        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(extended, PARAMETERS, ProtocolRules.NEWEST_VERSION)))
                 .isEqualTo(payload);
     }
 
@@ -98,7 +96,7 @@ class UnitValidityTest {
         assertThat(UnitPayload.parseEnvelopes(
                         UnitPayload.encode(Collections.nCopies(maxEnvelopeCount, maximal)),
                         PARAMETERS,
-                        Committee.NEWEST_PROTOCOL_VERSION))
+                        ProtocolRules.NEWEST_VERSION))
                 .hasSize(maxEnvelopeCount);
         assertInvalid(UnitPayload.encode(Collections.nCopies(maxEnvelopeCount + 1, maximal)), "unitInstructions=");
         assertInvalid(Bytes.wrap(new byte[Integer.BYTES * (PARAMETERS.maxUnitEnvelopes() + 1)]), "unitEnvelopes=");
@@ -126,7 +124,7 @@ class UnitValidityTest {
     }
 
     private static void assertInvalid(Bytes payload, String expectedText) {
-        assertThatThrownBy(() -> UnitPayload.parseEnvelopes(payload, PARAMETERS, Committee.NEWEST_PROTOCOL_VERSION))
+        assertThatThrownBy(() -> UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining(expectedText);
     }

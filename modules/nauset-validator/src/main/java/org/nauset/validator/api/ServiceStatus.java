@@ -12,6 +12,7 @@ import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.HeightRange;
 import org.nauset.protocol.grpc.ValidatorStatus;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.validator.config.SoftwareVersion;
 
 /** The state of the validator, as the client API reports it and as submissions depend on it. */
@@ -177,7 +178,7 @@ public record ServiceStatus(
                 .addAllMutedValidators(listMutedMembers())
                 .setEpoch(getCommittee().epoch())
                 .setProtocolVersion(getCommittee().protocolVersion())
-                .setNewestProtocolVersion(Committee.NEWEST_PROTOCOL_VERSION)
+                .setNewestProtocolVersion(ProtocolRules.NEWEST_VERSION)
                 .addAllMembers(getCommittee().listMemberIndexes())
                 .setRole(ValidatorStatus.Role.valueOf(epoch.role().name()))
                 .setRetainedUnitCount(core.retainedUnitCount())

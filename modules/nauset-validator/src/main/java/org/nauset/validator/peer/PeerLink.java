@@ -64,7 +64,7 @@ final class PeerLink {
 
     private volatile int maxFrameBytes;
     private volatile @Nullable PeerConnection connection;
-    private volatile PeerVersion peerVersion = PeerVersion.V1;
+    private volatile PeerVersion peerVersion = PeerVersion.NOT_CONNECTED;
     private volatile long replyDeadlineNanos = System.nanoTime();
     private volatile long pausedUntilNanos = System.nanoTime();
     private @Nullable PeerConnection dialedConnection;

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
@@ -18,7 +19,7 @@ import org.nauset.consensus.message.PeerVersion;
 /** Creates the handlers for mutual TLS 1.3 between validators. Thread-safe. */
 final class PeerTls {
     private static final List<PeerVersion> VERSIONS_NEWEST_FIRST =
-            List.of(PeerVersion.values()).reversed();
+            List.copyOf(EnumSet.range(PeerVersion.OLDEST, PeerVersion.NEWEST)).reversed();
 
     private final SslContext serverContext;
     private final SslContext clientContext;

@@ -161,7 +161,7 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
     @Override
     public PeerVersion getPeerVersion(int peerIndex) {
         PeerLink link = findLink(peerIndex, Lane.LIVE);
-        return link == null ? PeerVersion.V1 : link.getPeerVersion();
+        return link == null ? PeerVersion.NOT_CONNECTED : link.getPeerVersion();
     }
 
     @Override

@@ -24,11 +24,11 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 
 final class SubmissionQueueTest {
     private static final Genesis GENESIS =
@@ -179,7 +179,7 @@ final class SubmissionQueueTest {
             takenCount += UnitPayload.parseEnvelopes(
                             UnitPayload.encode(queue.takeEnvelopes(ancestry)),
                             GENESIS.parameters(),
-                            Committee.NEWEST_PROTOCOL_VERSION)
+                            ProtocolRules.NEWEST_VERSION)
                     .size();
         }
         assertThat(takenCount).isEqualTo(acceptedCount).isGreaterThan(300);

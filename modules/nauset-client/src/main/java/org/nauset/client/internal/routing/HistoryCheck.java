@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -154,7 +153,7 @@ final class HistoryCheck {
         lastError = error;
         // With that version, honest validators have the call, and a liar must not cause a quorum of handshakes.
         if (error.getCode() == ErrorCode.NOT_FOUND
-                && ports.getCommittee().protocolVersion() < Committee.TAG_PROTOCOL_VERSION) {
+                && !ports.getCommittee().getRules().provesRecentHistory()) {
             link.proofRetryMillis = nowMillis + GatewayConnection.STATUS_TIMEOUT_MILLIS;
             quorumQueryMillis = hasAskedQuorum ? quorumQueryMillis : nowMillis;
         } else {

@@ -60,9 +60,7 @@ public final class BlockTimeChecker {
         hasLostCorrectMajority = epoch.startTimestampMillis() > getTrueMillis() + TOLERANCE_MILLIS;
         int validatorCount = committee.getValidatorCount();
         majority = validatorCount / 2 + 1;
-        datingCount = committee.protocolVersion() >= Committee.BLOCK_TIME_PROTOCOL_VERSION
-                ? committee.getFaultBound() + 1
-                : majority;
+        datingCount = committee.getRules().datesBlocksByFaultBound() ? committee.getFaultBound() + 1 : majority;
         newestRounds = new long[validatorCount];
         aheadRounds = new long[validatorCount];
         sentUnits = Stream.<NavigableMap<Long, SentUnit>>generate(TreeMap::new)

@@ -252,7 +252,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 continue;
             }
             if (envelope.hasDeadlines()
-                    && getEpochStatus().epoch().committee().protocolVersion() < Committee.EXPIRY_PROTOCOL_VERSION) {
+                    && !getEpochStatus().epoch().committee().getRules().hasDeadlines()) {
                 rejectionHandler.accept(envelope, ErrorCode.MALFORMED);
                 continue;
             }

@@ -20,6 +20,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * The members of a run that changes its committee. They propose random changes until the planned number of epochs has
@@ -135,8 +136,8 @@ public final class ChangeSchedule {
     /** Returns null if the drawn change breaks a rule, such as the minimum number of members. */
     private @Nullable Proposal drawProposal() {
         Committee current = changes.getCommittee();
-        if (current.protocolVersion() < Committee.NEWEST_PROTOCOL_VERSION && random.drawBoolean(0.3)) {
-            return Proposal.createActivation(current, changes.getChange().counter(), Committee.NEWEST_PROTOCOL_VERSION);
+        if (current.protocolVersion() < ProtocolRules.NEWEST_VERSION && random.drawBoolean(0.3)) {
+            return Proposal.createActivation(current, changes.getChange().counter(), ProtocolRules.NEWEST_VERSION);
         }
         ProposalBuilder builder = consortium.createProposal();
         IntStream.range(

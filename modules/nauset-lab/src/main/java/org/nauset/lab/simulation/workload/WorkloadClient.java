@@ -23,7 +23,6 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
@@ -141,7 +140,7 @@ final class WorkloadClient {
     }
 
     private @Nullable Instant drawDeadline(Bytes payload) {
-        if (changes.getCommittee().protocolVersion() < Committee.EXPIRY_PROTOCOL_VERSION
+        if (!changes.getCommittee().getRules().hasDeadlines()
                 || payload.getLength() + Long.BYTES
                         > keys.getGenesis().parameters().maxPayloadBytes()
                 || context.random().nextBoolean()) {

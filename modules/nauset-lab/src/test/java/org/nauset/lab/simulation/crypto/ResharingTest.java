@@ -37,6 +37,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.version.ProtocolRules;
 
 class ResharingTest {
     private ResharingCluster cluster = new ResharingCluster(SignatureSuite.FAST, 4, 1);
@@ -172,7 +173,7 @@ class ResharingTest {
 
     @Test
     void isNotReadyForAnUnknownProtocolVersion() {
-        cluster.startChange(cluster.createProposal().setProtocolVersion(Committee.NEWEST_PROTOCOL_VERSION + 1));
+        cluster.startChange(cluster.createProposal().setProtocolVersion(ProtocolRules.NEWEST_VERSION + 1));
         cluster.runForMillis(10_000);
         assertThat(cluster.findBlockingMembers()).containsExactly(0, 1, 2, 3);
         assertThat(getNode(0).driver.getStatus().obstacle()).contains("lacks protocol_version");

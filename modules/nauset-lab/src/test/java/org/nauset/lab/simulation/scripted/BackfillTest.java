@@ -70,7 +70,7 @@ class BackfillTest {
     }
 
     @ParameterizedTest
-    @EnumSource(PeerVersion.class)
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NOT_CONNECTED")
     void backfillEndsWithWhatThePeersRetain(PeerVersion version) {
         ScriptedCluster cluster =
                 createCluster(UnaryOperator.identity(), settings -> settings.withRetention(16 * SEGMENT_BYTES, null));

@@ -18,8 +18,8 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Wrong clocks and stalls. */
 class BlockTimeTest {
@@ -630,7 +630,7 @@ class BlockTimeTest {
 
     private void activateNewestVersion() {
         ScriptedChanges changes = new ScriptedChanges(cluster);
-        changes.activateVersion(Committee.NEWEST_PROTOCOL_VERSION);
+        changes.activateVersion(ProtocolRules.NEWEST_VERSION);
         changes.waitForVoters(cluster.listRunningIndexes().toArray(Integer[]::new));
     }
 

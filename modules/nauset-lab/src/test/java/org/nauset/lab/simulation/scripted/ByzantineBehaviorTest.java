@@ -17,10 +17,10 @@ import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Shows that each lying action does what it claims, because an action without effect would pass every other test. */
 class ByzantineBehaviorTest {
@@ -154,7 +154,7 @@ class ByzantineBehaviorTest {
 
     private static List<Envelope> parseEnvelopes(ScriptedCluster cluster, Unit unit) {
         return UnitPayload.parseEnvelopes(
-                unit.payload(), cluster.keys.getGenesis().parameters(), Committee.NEWEST_PROTOCOL_VERSION);
+                unit.payload(), cluster.keys.getGenesis().parameters(), ProtocolRules.NEWEST_VERSION);
     }
 
     /** Returns the scripted gateway's envelopes in the units that the liar has sent. */

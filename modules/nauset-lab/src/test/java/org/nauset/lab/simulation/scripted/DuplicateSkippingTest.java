@@ -12,8 +12,8 @@ import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Validator 3 includes a copy of an envelope that an honest validator has accepted. */
 class DuplicateSkippingTest {
@@ -30,7 +30,7 @@ class DuplicateSkippingTest {
                     && !UnitPayload.parseEnvelopes(
                                     message.unit().payload(),
                                     cluster.keys.getGenesis().parameters(),
-                                    Committee.NEWEST_PROTOCOL_VERSION)
+                                    ProtocolRules.NEWEST_VERSION)
                             .isEmpty()) {
                 inclusionRounds.add(message.unit().getHeader().round());
             }

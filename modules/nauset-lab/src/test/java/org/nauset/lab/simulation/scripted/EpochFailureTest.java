@@ -36,6 +36,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The failure cases of docs/epochs.md. */
 class EpochFailureTest {
@@ -152,7 +153,7 @@ class EpochFailureTest {
     @Test
     void validatorStopsBeforeAnEpochWhoseVersionItLacks() {
         startCluster(_ -> {});
-        int version = Committee.NEWEST_PROTOCOL_VERSION + 1;
+        int version = ProtocolRules.NEWEST_VERSION + 1;
         StartRecord start = (StartRecord)
                 changes.consortium.approveProposal(Proposal.createActivation(changes.chain.getCommittee(), 0, version));
         changes.consortium.submitRecord(start);

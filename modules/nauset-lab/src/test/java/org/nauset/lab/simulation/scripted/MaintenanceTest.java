@@ -21,7 +21,7 @@ import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.Proposal;
-import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What /maintenancez and /readyz learn from the core. */
 class MaintenanceTest {
@@ -286,7 +286,7 @@ class MaintenanceTest {
         ScriptedChanges changes = new ScriptedChanges(cluster);
         cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.V2);
         changes.completeChange(changes.consortium.approveProposal(
-                Proposal.createActivation(changes.chain.getCommittee(), 0, Committee.TAG_PROTOCOL_VERSION)));
+                Proposal.createActivation(changes.chain.getCommittee(), 0, ProtocolRules.TAG_VERSION)));
         changes.waitForVoters(0, 1, 2);
         cluster.runFor(5000);
 

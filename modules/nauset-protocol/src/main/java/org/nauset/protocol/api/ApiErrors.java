@@ -30,7 +30,7 @@ public final class ApiErrors {
     /** Whether the same request can succeed later or at another validator. */
     public static boolean isRetryable(ErrorCode code) {
         return switch (code) {
-            case REVOKED, BAD_SIGNATURE, MALFORMED, FORBIDDEN, REGISTRY_FULL -> false;
+            case REVOKED, BAD_SIGNATURE, MALFORMED, FORBIDDEN, REGISTRY_FULL, WRONG_SESSION -> false;
             default -> true;
         };
     }
@@ -44,7 +44,7 @@ public final class ApiErrors {
             case MALFORMED -> Status.INVALID_ARGUMENT;
             case NOT_FOUND -> Status.NOT_FOUND;
             case PRUNED -> Status.OUT_OF_RANGE;
-            case REGISTRY_FULL -> Status.FAILED_PRECONDITION;
+            case REGISTRY_FULL, WRONG_SESSION -> Status.FAILED_PRECONDITION;
             case UNAVAILABLE, ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> Status.UNAVAILABLE;
         };
         return status.withDescription(error.getMessage());

@@ -1,4 +1,4 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nauset.client.model.ModelMeasurements.Summary;
-import org.nauset.client.model.ModelScenario.Incident;
-import org.nauset.client.model.ModelScenario.Network;
+import org.nauset.lab.model.ModelMeasurements.Summary;
+import org.nauset.lab.model.ModelScenario.Incident;
+import org.nauset.lab.model.ModelScenario.Network;
 
 /**
  * The scenarios for which {@link GatewayRoutingTest} allows more than the promises do, at the promises' limits. Only an

@@ -1,4 +1,4 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.nauset.client.model.ModelScenario.Incident;
+import org.nauset.lab.model.ModelScenario.Incident;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
 

@@ -1,11 +1,11 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
-import org.nauset.client.model.ModelScenario.Incident;
+import org.nauset.lab.model.ModelScenario.Incident;
 
 /** Poisson arrivals at gateways whose rates follow Zipf's law. Gateway g belongs to member g mod n. */
 final class ModelLoad {

@@ -1,4 +1,4 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;

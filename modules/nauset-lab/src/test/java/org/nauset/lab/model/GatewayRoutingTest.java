@@ -1,4 +1,4 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,9 +6,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nauset.client.model.ModelMeasurements.Summary;
-import org.nauset.client.model.ModelScenario.Incident;
-import org.nauset.client.model.ModelScenario.Network;
+import org.nauset.lab.model.ModelMeasurements.Summary;
+import org.nauset.lab.model.ModelScenario.Incident;
+import org.nauset.lab.model.ModelScenario.Network;
 
 /** 900 independent production gateways against modelled validators, in simulated time. Each run is deterministic. */
 class GatewayRoutingTest {

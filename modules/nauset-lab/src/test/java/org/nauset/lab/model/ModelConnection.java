@@ -1,11 +1,11 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
-import org.nauset.client.model.ModelScenario.Incident;
+import org.nauset.lab.model.ModelScenario.Incident;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Receipt;

@@ -1,4 +1,4 @@
-package org.nauset.client.model;
+package org.nauset.lab.model;
 
 import java.util.Arrays;
 import java.util.List;

@@ -12,6 +12,7 @@ import org.nauset.cli.CommandException;
 import org.nauset.cli.cluster.ValidatorProcesses;
 import org.nauset.cli.jvm.ValidatorJvm;
 import org.nauset.lab.LabCommand;
+import org.nauset.lab.process.CpuAffinity;
 import org.nauset.lab.scenario.FaultClock;
 
 /** Processes of one lab subcommand that print "ready" and then read the time origin from standard input. */
@@ -52,6 +53,13 @@ final class ChildProcesses implements AutoCloseable {
     void sendOrigin(FaultClock clock) throws IOException {
         for (Child child : children) {
             clock.writeOrigin(child.process().getOutputStream());
+        }
+    }
+
+    /** Keeps the processes off the first coreCount cores. */
+    void avoidCores(int coreCount) throws IOException, InterruptedException {
+        for (Child child : children) {
+            CpuAffinity.pinProcess(child.process(), CpuAffinity.listRemainingCores(coreCount));
         }
     }
 

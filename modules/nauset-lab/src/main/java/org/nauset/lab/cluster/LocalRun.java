@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ import org.nauset.lab.process.Directories;
 import org.nauset.lab.process.MetricsSample;
 import org.nauset.lab.process.ValidatorSetup;
 import org.nauset.lab.process.ValidatorSupervisor;
+import org.nauset.lab.scenario.Fault;
+import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.scenario.FaultClock;
 import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -141,6 +144,14 @@ final class LocalRun implements AutoCloseable {
                     site, Collections.frequency(gatewaySites, site) * scenario.estimateGatewayConnectionCount());
         }
         loadShards.waitUntilReady(START_TIMEOUT);
+        OptionalInt sharedCoreCount = scenario.faults().stream()
+                .filter(fault -> fault.action() == FaultAction.SHARED_CORES)
+                .mapToInt(Fault::coreCount)
+                .max();
+        if (sharedCoreCount.isPresent()) {
+            emulators.avoidCores(sharedCoreCount.getAsInt());
+            loadShards.avoidCores(sharedCoreCount.getAsInt());
+        }
         clock.setOrigin(System.currentTimeMillis() + ORIGIN_LEAD_MILLIS);
         emulators.sendOrigin(clock);
         loadShards.sendOrigin(clock);

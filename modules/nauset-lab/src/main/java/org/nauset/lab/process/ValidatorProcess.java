@@ -17,6 +17,7 @@ final class ValidatorProcess {
     private final long startUnixMillis = System.currentTimeMillis();
     private final Process process;
     private boolean needsOrigin;
+    private int maxCoreCount = Integer.MAX_VALUE;
     private volatile boolean isPaused;
 
     ValidatorProcess(ValidatorSetup setup) throws IOException {
@@ -71,6 +72,14 @@ final class ValidatorProcess {
                 throw new IOException("command=\"" + command + "\" failed");
             }
             isPaused = shouldPause;
+        }
+    }
+
+    /** @param coreCount Integer.MAX_VALUE for no limit */
+    void limitCores(int coreCount) throws IOException, InterruptedException {
+        if (maxCoreCount != coreCount) {
+            maxCoreCount = coreCount;
+            CpuAffinity.pinProcess(process, CpuAffinity.listFirstCores(coreCount));
         }
     }
 

@@ -120,8 +120,9 @@ public final class ValidatorSupervisor implements AutoCloseable {
     private boolean isFaultFree() {
         return !hasFailed
                 && setup.scenario().isHonest(setup.validatorIndex())
-                && !hasActiveFault(
-                        fault -> fault.action() != FaultAction.CLOCK_SKEW && fault.action() != FaultAction.PACKET_LOSS);
+                && !hasActiveFault(fault -> fault.action() != FaultAction.CLOCK_SKEW
+                        && fault.action() != FaultAction.PACKET_LOSS
+                        && fault.action() != FaultAction.SHARED_CORES);
     }
 
     /** Returns whether the validator is unimpaired, and not yet active with the whole history. */
@@ -188,6 +189,12 @@ public final class ValidatorSupervisor implements AutoCloseable {
         if (currentProcess != null) {
             currentProcess.sendOriginOnce(clock);
             currentProcess.setPaused(hasActiveFault(fault -> fault.action() == FaultAction.PAUSE));
+            currentProcess.limitCores(faults.stream()
+                    .filter(fault ->
+                            fault.action() == FaultAction.SHARED_CORES && fault.isActiveAt(clock.getFaultTimeSeconds()))
+                    .mapToInt(Fault::coreCount)
+                    .min()
+                    .orElse(Integer.MAX_VALUE));
         }
         return true;
     }

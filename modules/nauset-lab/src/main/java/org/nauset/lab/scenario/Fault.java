@@ -17,6 +17,7 @@ import org.nauset.protocol.genesis.Genesis;
  *     two forkers
  * @param skewMs clock_skew: added to the wall clock
  * @param rollbackSeconds disk_rollback: the age of the restored backup at {@code atSeconds}
+ * @param coreCount shared_cores: how many cores the validators have together
  * @param addedCount reconfigure: how many members join, with the next indexes
  * @param removedValidators reconfigure: the members that leave
  */
@@ -32,6 +33,7 @@ public record Fault(
         int delayMs,
         long skewMs,
         double rollbackSeconds,
+        int coreCount,
         int addedCount,
         List<Integer> removedValidators) {
 
@@ -42,12 +44,13 @@ public record Fault(
     private static final int SIMULATED_DELAY_MS = 800;
 
     public Fault {
-        checkRange("at_seconds", atSeconds, 0, NO_END_SECONDS);
-        checkRange("until_seconds", untilSeconds, atSeconds, NO_END_SECONDS);
+        checkRange("at_seconds", atSeconds, action == FaultAction.SHARED_CORES ? -NO_END_SECONDS : 0, NO_END_SECONDS);
+        checkRange("until_seconds", untilSeconds, Math.max(0, atSeconds), NO_END_SECONDS);
         checkRange("conflicting_unit_count", conflictingUnitCount, 2, 1_000_000);
         checkRange("loss_percent", lossPercent, 0, Network.MAX_LOSS_PERCENT);
         checkRange("delay_ms", delayMs, 0, 60_000);
         checkRange("rollback_seconds", rollbackSeconds, 0, NO_END_SECONDS);
+        checkRange("core_count", coreCount, 1, Integer.MAX_VALUE);
         checkRange("added_count", addedCount, 0, Genesis.MAX_VALIDATOR_COUNT);
         if (action != FaultAction.RECONFIGURE && (addedCount > 0 || !removedValidators.isEmpty())) {
             throw new IllegalArgumentException("action=" + action.getName()
@@ -81,6 +84,7 @@ public record Fault(
                 SIMULATED_DELAY_MS,
                 0,
                 0,
+                1,
                 0,
                 List.of());
     }

@@ -11,6 +11,7 @@ public enum FaultAction {
     DISK_ROLLBACK(Category.CRASH),
     DISK_FULL(Category.CRASH),
     SLOW_DISK(Category.CRASH),
+    SHARED_CORES(Category.CRASH),
     CLOCK_SKEW(Category.CRASH),
     GATEWAY_RESTART(Category.CRASH),
     PARTITION(Category.NETWORK),

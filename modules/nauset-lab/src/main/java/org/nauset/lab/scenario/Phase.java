@@ -59,6 +59,6 @@ public record Phase(int fromSecond, int untilSecond, List<String> activeActions)
     }
 
     private static Phase createEvent(double atSeconds, double untilSeconds, String name) {
-        return new Phase((int) atSeconds, (int) Math.ceil(untilSeconds), List.of(name));
+        return new Phase((int) Math.max(0, atSeconds), (int) Math.ceil(untilSeconds), List.of(name));
     }
 }

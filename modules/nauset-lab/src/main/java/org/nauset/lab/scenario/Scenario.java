@@ -192,7 +192,8 @@ public record Scenario(
         List<Integer> members = planMembership().listMembersAt(load.getDrainEndSeconds());
         long faultyCount = members.stream()
                 .filter(validatorIndex -> getValidatorFaults(validatorIndex).stream()
-                        .anyMatch(fault -> fault.isActiveAt(load.getDrainEndSeconds())))
+                        .anyMatch(fault -> fault.action() != FaultAction.SHARED_CORES
+                                && fault.isActiveAt(load.getDrainEndSeconds())))
                 .count();
         return 3 * faultyCount < members.size();
     }

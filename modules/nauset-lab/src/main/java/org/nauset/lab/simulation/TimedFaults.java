@@ -120,6 +120,7 @@ final class TimedFaults {
                         lie.delayMs(),
                         lie.skewMs(),
                         lie.rollbackSeconds(),
+                        lie.coreCount(),
                         0,
                         List.of()))
                 .toList();

@@ -9,6 +9,7 @@ import org.nauset.consensus.ledger.Verdict;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.grpc.GatewayStatus;
 
 /**
  * The enrolled gateways and readers. Thread-safe. It reflects a block before the BlockListener receives that block, so
@@ -16,21 +17,27 @@ import org.nauset.protocol.genesis.ClientIdentity;
  */
 public interface ClientDirectory {
     /** @param lowestOpenSequence the lowest sequence number that is not final */
-    record ClientState(ClientIdentity identity, boolean isRevoked, long lowestOpenSequence, long nextOrdinal) {}
+    record ClientState(ClientIdentity identity, boolean isRevoked, long lowestOpenSequence, long nextOrdinal) {
+        /** Reads isRevoked first, so the counters of a revoked client include its revocation. */
+        public static ClientState fromRecord(ClientRecord client) {
+            return new ClientState(
+                    client.getIdentity(), client.isRevoked(), client.getLowestOpenSequence(), client.getNextOrdinal());
+        }
+
+        public GatewayStatus.Builder createStatus() {
+            return GatewayStatus.newBuilder()
+                    .setLowestOpenSequence(lowestOpenSequence)
+                    .setNextOrdinal(nextOrdinal)
+                    .setIsRevoked(isRevoked);
+        }
+    }
 
     static ClientDirectory fromRegistry(ClientRegistry registry) {
         return new ClientDirectory() {
             @Override
             public @Nullable ClientState findClient(Digest clientId) {
                 ClientRecord client = registry.findClient(clientId);
-                // isRevoked is read first, so the counters of a revoked client include its revocation.
-                return client == null
-                        ? null
-                        : new ClientState(
-                                client.getIdentity(),
-                                client.isRevoked(),
-                                client.getLowestOpenSequence(),
-                                client.getNextOrdinal());
+                return client == null ? null : ClientState.fromRecord(client);
             }
 
             @Override

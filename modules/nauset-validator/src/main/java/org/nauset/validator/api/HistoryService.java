@@ -21,7 +21,6 @@ import org.nauset.protocol.grpc.ClientSummary;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FindTimeRequest;
-import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.ListClientsRequest;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.grpc.ReceiptBatch;
@@ -166,10 +165,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
     private static ClientSummary describeClient(ClientState client) {
         return ClientSummary.newBuilder()
                 .setIdentity(ApiMessages.toByteString(client.identity().encode()))
-                .setStatus(GatewayStatus.newBuilder()
-                        .setLowestOpenSequence(client.lowestOpenSequence())
-                        .setNextOrdinal(client.nextOrdinal())
-                        .setIsRevoked(client.isRevoked()))
+                .setStatus(client.createStatus())
                 .build();
     }
 

@@ -128,10 +128,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                 () -> {
                     RefusalException.throwIfPresent(findStalenessError());
                     ClientState gateway = context.clients().getClient(session.getClientId());
-                    GatewayStatus.Builder status = GatewayStatus.newBuilder()
-                            .setLowestOpenSequence(gateway.lowestOpenSequence())
-                            .setNextOrdinal(gateway.nextOrdinal())
-                            .setIsRevoked(gateway.isRevoked());
+                    GatewayStatus.Builder status = gateway.createStatus();
                     if (request.getListFinalSequences()) {
                         status.setFinalSequences(ByteString.copyFrom(context.clients()
                                 .listFinalSequences(session.getClientId(), gateway.lowestOpenSequence())

@@ -11,7 +11,7 @@ import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.lab.simulation.workload.ClientApi;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.FreshnessProof;
 
 /** Connects the workload to whichever process a validator is running. */
@@ -56,7 +56,7 @@ record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
     }
 
     @Override
-    public void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ErrorCode> rejectionHandler) {
+    public void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ApiError> rejectionHandler) {
         SimulatedProcess process = validator.findProcess();
         if (process != null && !validator.isPaused()) {
             process.submitEnvelopes(envelopes, unusedLatencyMicros -> {}, rejectionHandler);

@@ -33,14 +33,18 @@ import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.lab.simulation.host.Host;
 import org.nauset.lab.simulation.network.NetworkEndpoint;
+import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.control.ChangeStatus;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FreshnessProof;
+import org.nauset.validator.api.ClientDirectory;
+import org.nauset.validator.api.EnvelopeChecks;
 import org.nauset.validator.submission.AdmissionResult;
 import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
@@ -234,44 +238,45 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         }
     }
 
-    /** Applies the admission checks of the client API. */
     void submitEnvelopes(
-            List<Envelope> envelopes, LongConsumer latencyRecorder, BiConsumer<Envelope, ErrorCode> rejectionHandler) {
+            List<Envelope> envelopes, LongConsumer latencyRecorder, BiConsumer<Envelope, ApiError> rejectionHandler) {
         if (!isAcceptingSubmissions()) {
-            envelopes.forEach(envelope -> rejectionHandler.accept(envelope, ErrorCode.UNAVAILABLE));
+            envelopes.forEach(
+                    envelope -> rejectionHandler.accept(envelope, ApiErrors.createError(ErrorCode.UNAVAILABLE, "")));
             return;
         }
         ClientRegistry registry = getRegistry();
+        EnvelopeChecks checks = new EnvelopeChecks(
+                ClientDirectory.fromRegistry(registry), getEpochStatus().epoch().committee());
         ClientTreatment treatment = findTreatment();
         long submittedMicros = context.getNowMicros();
         for (Envelope envelope : envelopes) {
-            if (treatment != null && treatment.dropsEnvelope(envelope)) {
+            int memberIndex = findCallerMember(envelope, checks.committee());
+            if (memberIndex < 0 || (treatment != null && treatment.dropsEnvelope(envelope))) {
                 continue;
             }
-            if (!isFromKnownMember(envelope) || (validator.isHonest() && !isValidInEpoch(envelope))) {
+            ApiError error = checks.findEncodingError(envelope);
+            error = error != null ? error : checks.findGatewayError(envelope);
+            if (error != null) {
+                rejectionHandler.accept(envelope, error);
+            }
+            // A liar also includes what an honest validator keeps out of its queue.
+            if (validator.isHonest() && (error != null || checks.isAlreadyFinal(envelope))) {
                 continue;
             }
-            if (envelope.hasDeadlines()
-                    && !getEpochStatus().epoch().committee().getRules().hasDeadlines()) {
-                rejectionHandler.accept(envelope, ErrorCode.MALFORMED);
-                continue;
-            }
-            ClientRecord client = registry.findClient(envelope.getClientId());
-            if (client != null || envelope.getKind().isRegistration()) {
-                AdmissionResult result = queue.submitEnvelope(
-                        envelope,
-                        (client != null ? client.getIdentity() : envelope.decodeIdentity()).memberIndex(),
-                        candidate -> registry.verifyEnvelope(candidate) == Verdict.VALID,
-                        (completed, outcome) -> {
-                            monitor.checkOutcome(completed, outcome);
-                            latencyRecorder.accept(context.getNowMicros() - submittedMicros);
-                            if (outcome != EnvelopeOutcome.FINAL && outcome != EnvelopeOutcome.UNKNOWN) {
-                                rejectionHandler.accept(completed, ErrorCode.valueOf(outcome.name()));
-                            }
-                        });
-                if (result == AdmissionResult.OVERLOADED) {
-                    rejectionHandler.accept(envelope, ErrorCode.OVERLOADED);
-                }
+            AdmissionResult result = queue.submitEnvelope(
+                    envelope,
+                    memberIndex,
+                    candidate -> registry.verifyEnvelope(candidate) == Verdict.VALID,
+                    (completed, outcome) -> {
+                        monitor.checkOutcome(completed, outcome);
+                        latencyRecorder.accept(context.getNowMicros() - submittedMicros);
+                        if (outcome != EnvelopeOutcome.FINAL && outcome != EnvelopeOutcome.UNKNOWN) {
+                            rejectionHandler.accept(completed, checks.createSkipError(completed, outcome));
+                        }
+                    });
+            if (result == AdmissionResult.OVERLOADED) {
+                rejectionHandler.accept(envelope, ApiErrors.createError(ErrorCode.OVERLOADED, ""));
             }
         }
     }
@@ -288,25 +293,14 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 && getEpochStatus().role() == EpochStatus.Role.VOTING;
     }
 
-    /** The workload may know a later epoch than this validator. */
-    private boolean isValidInEpoch(Envelope envelope) {
-        Committee committee = getEpochStatus().epoch().committee();
-        try {
-            envelope.checkLimits(committee.parameters(), committee.protocolVersion());
-        } catch (MalformedException refusal) {
-            return false;
+    /** The member of the envelope's signer, or -1 if a real API would not authenticate that signer. */
+    private int findCallerMember(Envelope envelope, Committee committee) {
+        if (envelope.getKind().isRegistration()) {
+            int memberIndex = envelope.decodeIdentity().memberIndex();
+            return committee.findMember(memberIndex) == null ? -1 : memberIndex;
         }
-        return true;
-    }
-
-    /** A real API authenticates a member by the own epoch's committee, also on a lying validator. */
-    private boolean isFromKnownMember(Envelope envelope) {
-        return !envelope.getKind().isRegistration()
-                || getEpochStatus()
-                                .epoch()
-                                .committee()
-                                .findMember(envelope.decodeIdentity().memberIndex())
-                        != null;
+        ClientRecord client = getRegistry().findClient(envelope.getClientId());
+        return client == null ? -1 : client.getIdentity().memberIndex();
     }
 
     private CoreDecorator handleEpochStart(ClusterContext epochContext, int committeeIndex) {

@@ -9,7 +9,7 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.adversary.ClientTreatment;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.FreshnessProof;
 
 /** One validator's machine, as clients reach it. */
@@ -35,7 +35,7 @@ public interface ClientApi {
     ClientRecord findClient(Digest clientId);
 
     /** Does nothing while the validator is down or paused. rejectionHandler gets refusals at once, and skips later. */
-    void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ErrorCode> rejectionHandler);
+    void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ApiError> rejectionHandler);
 
     /** Returns the action that cancels the request, or null if it is refused. */
     @Nullable

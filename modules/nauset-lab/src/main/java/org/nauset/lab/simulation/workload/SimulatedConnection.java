@@ -13,7 +13,6 @@ import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.adversary.ClientTreatment;
-import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.FreshnessProofs;
 import org.nauset.protocol.block.Receipt;
@@ -26,6 +25,7 @@ import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.SubmitResponse;
+import org.nauset.validator.api.ClientDirectory.ClientState;
 
 /**
  * Both ends of a gateway's connection. A validator streams the chain's receipts up to its own certified height, and a
@@ -83,7 +83,8 @@ final class SimulatedConnection implements GatewayConnection {
             CoreStatus coreStatus = validator.findStatus();
             GatewayStatus status = coreStatus == null || coreStatus.phase() != CoreStatus.Phase.ACTIVE
                     ? null
-                    : GatewayStatus.newBuilder()
+                    : ClientState.fromRecord(client)
+                            .createStatus()
                             .setLowestOpenSequence(client.getLowestOpenSequence() + excess)
                             .setNextOrdinal(client.getNextOrdinal() + excess)
                             .build();
@@ -140,8 +141,7 @@ final class SimulatedConnection implements GatewayConnection {
                     sendRejection(envelope, refusal);
                 }
             }
-            validator.submitEnvelopes(
-                    envelopes, (envelope, code) -> sendRejection(envelope, ApiErrors.createError(code, "")));
+            validator.submitEnvelopes(envelopes, this::sendRejection);
         });
     }
 

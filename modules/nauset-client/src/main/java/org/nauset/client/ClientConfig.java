@@ -26,6 +26,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param validatorAddresses overrides of the genesis client addresses, by validator index
  * @param preferredValidators the validators to use first, in this order; if empty, the member's own
  * @param epochFile keeps the verified epoch proofs
+ * @param requestSecretFile a key file with a durable gateway's request secret; see {@link Credentials#deriveRequestSecret}
  */
 public record ClientConfig(
         Path genesisFile,
@@ -36,7 +37,8 @@ public record ClientConfig(
         List<Integer> preferredValidators,
         int maxEnvelopeInstructions,
         int maxInFlightInstructions,
-        Path epochFile) {
+        Path epochFile,
+        @Nullable Path requestSecretFile) {
 
     /** The default sequence window. */
     public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -61,7 +63,8 @@ public record ClientConfig(
                 file.getInt("max_in_flight_instructions", MAX_IN_FLIGHT_INSTRUCTIONS, 1, MAX_IN_FLIGHT_INSTRUCTIONS),
                 file.hasKey("epoch_file")
                         ? file.getPath("epoch_file")
-                        : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"));
+                        : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"),
+                file.hasKey("request_secret_file") ? file.getPath("request_secret_file") : null);
         file.rejectUnknownKeys();
         return config;
     }
@@ -83,7 +86,7 @@ public record ClientConfig(
         if (role != null && role != expectedRole) {
             throw new ConfigException(keyFile, "the key has role=" + role + "; expected " + expectedRole);
         }
-        return Credentials.create(expectedRole, memberIndex, SecretKeyFile.read(keyFile));
+        return addRequestSecret(Credentials.create(expectedRole, memberIndex, SecretKeyFile.read(keyFile)));
     }
 
     /**
@@ -102,6 +105,12 @@ public record ClientConfig(
         } else if (genesis.initialClients().contains(new ClientIdentity(ClientRole.READER, memberIndex, publicKey))) {
             keyRole = CallerRole.READER;
         }
-        return Credentials.create(keyRole, memberIndex, key);
+        return addRequestSecret(Credentials.create(keyRole, memberIndex, key));
+    }
+
+    private Credentials addRequestSecret(Credentials credentials) {
+        return requestSecretFile == null
+                ? credentials
+                : credentials.withRequestSecret(SecretKeyFile.read(requestSecretFile));
     }
 }

@@ -1,30 +1,71 @@
 package org.nauset.client;
 
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
+import org.bouncycastle.crypto.params.HKDFParameters;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.Domain;
 
 /** The role, member and private key of a gateway, reader or member. */
 public final class Credentials {
+    private static final int REQUEST_SECRET_BYTES = 32;
+
     private final Caller caller;
     private final SigningKey key;
+    private final byte @Nullable [] seed;
+    private final byte @Nullable [] requestSecret;
 
-    private Credentials(Caller caller, SigningKey key) {
+    private Credentials(Caller caller, SigningKey key, byte @Nullable [] seed, byte @Nullable [] requestSecret) {
+        this.seed = seed;
+        this.requestSecret = requestSecret;
         this.caller = caller;
         this.key = key;
     }
 
     /** @param seed the 32-byte Ed25519 private key */
     public static Credentials create(CallerRole role, int memberIndex, byte[] seed) {
-        return create(role, memberIndex, Ed25519Keys.createSigningKey(seed.clone()));
+        SigningKey key = Ed25519Keys.createSigningKey(seed.clone());
+        return new Credentials(create(role, memberIndex, key).caller, key, seed.clone(), null);
     }
 
     public static Credentials create(CallerRole role, int memberIndex, SigningKey key) {
         return new Credentials(
-                new Caller(role, memberIndex, Bytes.wrap(key.getPublicKey().clone())), key);
+                new Caller(role, memberIndex, Bytes.wrap(key.getPublicKey().clone())), key, null, null);
+    }
+
+    /** Sets the 32 bytes with which a durable gateway hashes its idempotency keys. They must never change for a gateway key. */
+    public Credentials withRequestSecret(byte[] secret) {
+        if (secret.length != REQUEST_SECRET_BYTES) {
+            throw new IllegalArgumentException(
+                    "the request secret has sizeBytes=" + secret.length + "; expected " + REQUEST_SECRET_BYTES);
+        }
+        return new Credentials(caller, key, seed, secret.clone());
+    }
+
+    /** The configured request secret, or else one derived from the key's seed, or without a seed the client ID, which is public. */
+    public byte[] deriveRequestSecret(Digest clusterId) {
+        if (requestSecret != null) {
+            return requestSecret.clone();
+        }
+        if (seed == null) {
+            return getClientId().toBytes().toByteArray();
+        }
+        Bytes info = new ByteWriter()
+                .writeFixedBytes(Domain.REQUEST_SECRET.getTag())
+                .writeDigest(getClientId())
+                .toBytes();
+        HKDFBytesGenerator generator = new HKDFBytesGenerator(new SHA256Digest());
+        generator.init(new HKDFParameters(seed, clusterId.toBytes().toByteArray(), info.toByteArray()));
+        byte[] secret = new byte[REQUEST_SECRET_BYTES];
+        generator.generateBytes(secret, 0, secret.length);
+        return secret;
     }
 
     public Caller getCaller() {

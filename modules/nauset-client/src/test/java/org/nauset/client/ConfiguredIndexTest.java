@@ -125,7 +125,8 @@ class ConfiguredIndexTest {
                 preferredValidators,
                 1,
                 1,
-                directory.resolve("epochs.json"));
+                directory.resolve("epochs.json"),
+                null);
         try (ClientContext context = ClientContext.open(config)) {
             return context.getCommittee().epoch();
         }

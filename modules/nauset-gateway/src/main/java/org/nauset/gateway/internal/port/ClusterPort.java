@@ -1,0 +1,29 @@
+package org.nauset.gateway.internal.port;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.genesis.Committee;
+
+/** What an instance knows about the cluster, also as a standby. Thread-safe; no method blocks. */
+public interface ClusterPort extends AutoCloseable {
+    /** The newest verified committee. */
+    Committee getCommittee();
+
+    /** The highest block whose checkpoint is verified, or null before the first. It is refreshed at least every 2 s. */
+    @Nullable
+    BlockHeader getVerifiedHeader();
+
+    /** Completes with true once a quorum has reported its epoch after this call, and with false after a few seconds. */
+    CompletableFuture<Boolean> confirmCommittee();
+
+    /**
+     * Starts to read the gateway's receipts at fromOrdinal, and to ask for its session ID.
+     *
+     * @param wakeUpHandler runs on any thread after an event is queued
+     */
+    ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler);
+
+    @Override
+    void close();
+}

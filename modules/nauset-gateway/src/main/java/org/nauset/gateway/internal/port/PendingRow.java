@@ -1,0 +1,31 @@
+package org.nauset.gateway.internal.port;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Bytes;
+
+/**
+ * An accepted key whose receipt is not in the journal. Its key digest identifies it.
+ *
+ * @param sequence its number in the journal's session. The next session assigns another one.
+ * @param isCancelRequested if true, a cancellation is signed instead of the instruction
+ */
+public record PendingRow(
+        String key,
+        RequestDigest requestDigest,
+        long sequence,
+        Bytes payload,
+        @Nullable Instant deadline,
+        boolean isCancelRequested) {
+    public Bytes getKeyDigest() {
+        return requestDigest.getKeyDigest();
+    }
+
+    public PendingRow withSequence(long nextSequence) {
+        return new PendingRow(key, requestDigest, nextSequence, payload, deadline, isCancelRequested);
+    }
+
+    public PendingRow withCancelRequest() {
+        return new PendingRow(key, requestDigest, sequence, payload, deadline, true);
+    }
+}

@@ -15,6 +15,7 @@ public final class ClientException extends RuntimeException {
     private static final int MAX_REMOTE_MESSAGE_LENGTH = 300;
 
     private final ApiError error;
+    private final boolean isPrunedAtQuorum;
 
     public ClientException(ErrorCode code, String message) {
         this(ApiErrors.createError(code, message));
@@ -22,8 +23,18 @@ public final class ClientException extends RuntimeException {
 
     /** Has no stack trace, because an overloaded gateway refuses instructions at a high rate. */
     public ClientException(ApiError error) {
+        this(error, error.getCode() == ErrorCode.PRUNED);
+    }
+
+    private ClientException(ApiError error, boolean isPrunedAtQuorum) {
         super(error.getCode() + ": " + error.getMessage(), null, true, false);
         this.error = error;
+        this.isPrunedAtQuorum = isPrunedAtQuorum;
+    }
+
+    /** An UNAVAILABLE for which {@link #isPrunedAtQuorum} holds. */
+    public static ClientException createPrunedAtQuorum(String message) {
+        return new ClientException(ApiErrors.createError(ErrorCode.UNAVAILABLE, message), true);
     }
 
     /** Names the validator, and reduces its untrusted text to one short printable line. */
@@ -58,6 +69,21 @@ public final class ClientException extends RuntimeException {
     /** The code with its details, such as the retry delay and the first retained position. */
     public ApiError getError() {
         return error;
+    }
+
+    /**
+     * True for PRUNED, and for an UNAVAILABLE whose cause is that a quorum has deleted the data while the other validators have
+     * not answered. One of those may still hold it, but f faulty validators can prolong that state for ever. A caller that can
+     * safely do without the data therefore tests this instead of the code.
+     */
+    public boolean isPrunedAtQuorum() {
+        return isPrunedAtQuorum;
+    }
+
+    /** Returns the same error, with prefix before its message. */
+    public ClientException withMessagePrefix(String prefix) {
+        return new ClientException(
+                error.toBuilder().setMessage(prefix + error.getMessage()).build(), isPrunedAtQuorum);
     }
 
     public boolean isRetryable() {

@@ -2,6 +2,7 @@ package org.nauset.cli.gateway;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
 public final class GatewayCommand {
     /** After SIGTERM or SIGINT. A receipt that the journal lacks may be pruned before the next start. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
     static final class ServeOptions {
         @Mixin
@@ -84,10 +87,13 @@ public final class GatewayCommand {
     void serveRequests(@Mixin ServeOptions options) throws Exception {
         JournalSettings journal = createJournalSettings(options);
         ClientConfig config = ClientConfig.read(options.configOption.getFile());
+        ServerCertificate certificate = options.tlsFiles == null
+                ? null
+                : new ServerCertificate(options.tlsFiles.certificateFile, options.tlsFiles.keyFile, Instant.now());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
         try (GatewayServer server = new GatewayServer(
                         UsageException.parseAddressOption(options.listenAddress),
-                        options.tlsFiles,
+                        certificate,
                         GatewayServer.MAX_CONNECTION_COUNT);
                 ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
@@ -99,11 +105,20 @@ public final class GatewayCommand {
                 opened.complete(gateway);
                 server.startServing(new GatewayHandler(gateway, token));
                 System.err.println("Listening on " + server.getUrl());
-                gateway.waitForTermination().get();
+                waitForTermination(gateway.waitForTermination(), certificate);
             } finally {
                 opened.cancel(false);
             }
         }
+    }
+
+    private static void waitForTermination(CompletableFuture<Void> termination, @Nullable ServerCertificate certificate)
+            throws Exception {
+        while (certificate != null && !termination.isDone()) {
+            certificate.reloadFiles(Instant.now());
+            Thread.sleep(CERTIFICATE_RELOAD_INTERVAL);
+        }
+        termination.get();
     }
 
     private static JournalSettings createJournalSettings(ServeOptions options) {

@@ -1,18 +1,9 @@
 package org.nauset.cli.gateway;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
-import javax.net.ssl.SSLException;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
@@ -26,7 +17,6 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
@@ -51,14 +41,14 @@ final class GatewayServer implements AutoCloseable {
     private final int maxPersistentCount;
 
     /** Binds address. Connections wait until {@link #startServing}. */
-    GatewayServer(NetworkAddress address, GatewayCommand.@Nullable TlsFiles tlsFiles, int maxConnectionCount)
+    GatewayServer(NetworkAddress address, @Nullable ServerCertificate certificate, int maxConnectionCount)
             throws IOException {
         maxPersistentCount = maxConnectionCount * 3 / 4;
         InetSocketAddress resolved = address.resolveAddress();
         if (resolved.isUnresolved()) {
             throw new CommandException("listen=" + address + ": the host is unknown");
         }
-        if (tlsFiles == null && !resolved.getAddress().isLoopbackAddress()) {
+        if (certificate == null && !resolved.getAddress().isLoopbackAddress()) {
             throw new CommandException("listen=" + address
                     + " is not a loopback address, so it needs TLS; expected --tls-certificate and --tls-key");
         }
@@ -76,7 +66,7 @@ final class GatewayServer implements AutoCloseable {
         NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(maxConnectionCount, server);
         connector = new GatewayConnector(
                 server,
-                tlsFiles == null ? null : loadTlsFiles(tlsFiles),
+                certificate == null ? null : certificate.getTlsFactory(),
                 new HttpConnectionFactory(http),
                 connectionLimit);
         connector.setHost(resolved.getAddress().getHostAddress());
@@ -99,7 +89,7 @@ final class GatewayServer implements AutoCloseable {
             throw new CommandException(
                     "cannot bind listen=" + address, Objects.requireNonNullElse(exception.getCause(), exception));
         }
-        url = (tlsFiles == null ? "http://" : "https://")
+        url = (certificate == null ? "http://" : "https://")
                 + new NetworkAddress(address.host(), connector.getLocalPort());
     }
 
@@ -139,41 +129,5 @@ final class GatewayServer implements AutoCloseable {
     public void close() {
         LifeCycle.stop(server);
         connector.close();
-    }
-
-    private static SslContextFactory.Server loadTlsFiles(GatewayCommand.TlsFiles files) throws SSLException {
-        JdkSslContext context =
-                (JdkSslContext) SslContextBuilder.forServer(files.certificateFile.toFile(), files.keyFile.toFile())
-                        .sslProvider(SslProvider.JDK)
-                        .build();
-        checkHandshake(context, files);
-        SslContextFactory.Server factory = new SslContextFactory.Server();
-        factory.setSslContext(context.context());
-        return factory;
-    }
-
-    /** Only a handshake shows whether the key belongs to the certificate. It runs in memory, so it needs no trust. */
-    private static void checkHandshake(SslContext serverContext, GatewayCommand.TlsFiles files) throws SSLException {
-        SslContext clientContext = SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                .build();
-        EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
-        EmbeddedChannel client = new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
-        try {
-            while (!client.outboundMessages().isEmpty()) {
-                server.writeInbound(client.<Object>readOutbound());
-                while (!server.outboundMessages().isEmpty()) {
-                    client.writeInbound(server.<Object>readOutbound());
-                }
-            }
-        } catch (DecoderException exception) {
-            throw new CommandException(
-                    "tls_key=" + files.keyFile + " fails a handshake with tls_certificate=" + files.certificateFile,
-                    Objects.requireNonNullElse(exception.getCause(), exception));
-        } finally {
-            server.finishAndReleaseAll();
-            client.finishAndReleaseAll();
-        }
     }
 }

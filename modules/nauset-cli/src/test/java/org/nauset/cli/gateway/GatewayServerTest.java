@@ -1,7 +1,6 @@
 package org.nauset.cli.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.nauset.protocol.Polling.waitUntil;
 
@@ -35,9 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.file.NetworkAddress;
-import org.nauset.protocol.tls.TlsIdentity;
 
 class GatewayServerTest {
     private static final int MAX_CONNECTION_COUNT = 8;
@@ -155,20 +152,6 @@ class GatewayServerTest {
     @Test
     void namesTheCauseOfAnInvalidPath() throws IOException {
         assertThat(requestBody("/a%zz")).contains("malformed", "Bad Request: ");
-    }
-
-    @Test
-    void rejectsAKeyThatDoesNotMatchItsCertificate(@TempDir Path directory) throws IOException {
-        GatewayCommand.TlsFiles files = new GatewayCommand.TlsFiles();
-        files.certificateFile = directory.resolve("first.pem");
-        TlsIdentity.generate(SampleValues.CONTEXT, 0, SampleValues.GATEWAY_KEY).write(files.certificateFile);
-        files.keyFile = files.certificateFile;
-        new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), files, MAX_CONNECTION_COUNT).close();
-
-        files.keyFile = directory.resolve("second.pem");
-        TlsIdentity.generate(SampleValues.CONTEXT, 0, SampleValues.GATEWAY_KEY).write(files.keyFile);
-        assertThatThrownBy(() -> new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), files, MAX_CONNECTION_COUNT))
-                .hasMessageContaining("second.pem fails a handshake");
     }
 
     @Test

@@ -147,9 +147,7 @@ def check_samples(scenario, samples_by_validator, violations):
     forkers = select_validators(scenario, FORKING_ACTIONS)
     if muted - liars:
         violations.add_violation("muting", f"muted={sorted(muted)}; expected only liars={sorted(liars)}")
-    change_count = len(list_reconfigurations(scenario))
-    # Epoch 1 activates the protocol version, and precedes the first change.
-    min_epoch = change_count + 1 if change_count else 0
+    min_epoch = len(list_reconfigurations(scenario))
     for validator_index in sorted(select_expected_validators(scenario)):
         samples = samples_by_validator.get(validator_index, [])
         check_last_process(validator_index, samples, forkers, min_epoch, violations)

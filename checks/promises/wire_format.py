@@ -85,7 +85,10 @@ def compute_client_id(client):
 
 
 def compute_cluster_id(genesis):
-    parts = [struct.pack(">HQ?", genesis["format_version"], genesis["timestamp_millis"], genesis["has_dealer_keys"])]
+    parts = [struct.pack(">H", genesis["format_version"])]
+    if genesis["format_version"] > 1:
+        parts.append(struct.pack(">H", genesis["protocol_version"]))
+    parts.append(struct.pack(">Q?", genesis["timestamp_millis"], genesis["has_dealer_keys"]))
     for name in (
         "max_payload_bytes max_envelope_bytes max_unit_bytes max_unit_envelopes max_unit_instructions fixed_votes "
         "priority_tier_size gc_depth sequence_window snapshot_interval max_gateways_per_member max_readers_per_member"

@@ -1,7 +1,7 @@
 /** The genesis file and the cluster ID. */
 import { readFileSync } from "node:fs";
 import { encodeIdentity, type Role } from "./credentials.js";
-import { FORMAT_VERSION, computeHash, encodeBytes, encodeInteger, encodeList, encodeLong } from "./encoding.js";
+import { computeHash, encodeBytes, encodeInteger, encodeList, encodeLong } from "./encoding.js";
 
 const LEADING_PARAMETERS = [
   "max_payload_bytes",
@@ -31,6 +31,8 @@ type Member = Record<(typeof MEMBER_STRINGS)[number] | (typeof MEMBER_KEYS)[numb
 
 export interface GenesisDocument {
   format_version: number;
+  /** The protocol version of epoch 0. Format 1 means version 1. */
+  protocol_version?: number;
   timestamp_millis: number;
   has_dealer_keys: boolean;
   parameters: Record<IntegerParameter, number> & { fixed_votes: string };
@@ -42,12 +44,15 @@ export interface GenesisDocument {
 
 export class Genesis {
   readonly clusterId: Buffer;
+  readonly protocolVersion: number;
 
   constructor(readonly document: GenesisDocument) {
-    if (document.format_version !== FORMAT_VERSION) {
-      throw new Error(`format_version=${document.format_version}; expected ${FORMAT_VERSION}`);
+    this.protocolVersion = document.protocol_version ?? 1;
+    const formatVersion = this.protocolVersion === 1 ? 1 : 2;
+    if (document.format_version !== formatVersion) {
+      throw new Error(`format_version=${document.format_version}; expected ${formatVersion}`);
     }
-    this.clusterId = computeClusterId(document);
+    this.clusterId = computeClusterId(document, this.protocolVersion);
   }
 
   static readFile(path: string): Genesis {
@@ -64,7 +69,7 @@ export class Genesis {
   }
 }
 
-function computeClusterId(document: GenesisDocument): Buffer {
+function computeClusterId(document: GenesisDocument, protocolVersion: number): Buffer {
   const encodeString = (text: string) => encodeBytes(Buffer.from(text));
   const encodeKey = (hex: string) => encodeBytes(Buffer.from(hex, "hex"));
   const encodeParameter = (name: IntegerParameter) => encodeInteger(document.parameters[name], 4);
@@ -76,6 +81,7 @@ function computeClusterId(document: GenesisDocument): Buffer {
   return computeHash(
     "genesis",
     encodeInteger(document.format_version, 2),
+    ...(protocolVersion === 1 ? [] : [encodeInteger(protocolVersion, 2)]),
     encodeLong(BigInt(document.timestamp_millis)),
     encodeInteger(Number(document.has_dealer_keys), 1),
     ...LEADING_PARAMETERS.map(encodeParameter),

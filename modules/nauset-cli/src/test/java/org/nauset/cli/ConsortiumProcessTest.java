@@ -62,7 +62,7 @@ class ConsortiumProcessTest {
                                 "status",
                                 "--config",
                                 getMemberFile(0, "member.toml"),
-                                "--wait-for-epoch=1")
+                                "--wait-for-epoch=0")
                         .assertSuccess()
                         .output())
                 .contains("\"protocol_version\":" + ProtocolRules.NEWEST_VERSION);

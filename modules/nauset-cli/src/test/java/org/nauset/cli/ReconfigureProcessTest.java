@@ -47,14 +47,14 @@ class ReconfigureProcessTest {
 
     @Timeout(600)
     @Test
-    void activatesAddsRemovesReplacesAndCancels() throws Exception {
+    void addsRemovesReplacesAndCancels() throws Exception {
         runCommand("cluster init --dir=$D --validators=4 --gateways=4 --base-port=" + basePort)
                 .assertSuccess();
         for (int index = 0; index < 3; index++) {
             startValidator(index);
         }
         submitPayment("gateways/3.toml");
-        assertThat(waitForEpoch(1).get("protocol_version").asInt()).isEqualTo(ProtocolRules.NEWEST_VERSION);
+        assertThat(waitForEpoch(0).get("protocol_version").asInt()).isEqualTo(ProtocolRules.NEWEST_VERSION);
         cancelChangeThatWaitsForValidator3();
         runCommand("client init --dir=$D/second --role=gateway --genesis=$D/genesis.json --member=member-0")
                 .assertSuccess();
@@ -90,18 +90,18 @@ class ReconfigureProcessTest {
                         .parseLines()
                         .getLast()
                         .get("epoch_end_heights"))
-                .hasSize(2);
+                .hasSize(1);
     }
 
     private void cancelChangeThatWaitsForValidator3() throws Exception {
         runCommand("reconfigure propose --config=$D/members/0/member.toml --output=$D/unused --absent=member-3")
                 .assertFailure("stops for good if 1 of the other 3", "--allow-many-absent");
         approveChange("");
-        while (!waitForEpoch(1).get("blocking_members").toString().equals("[\"member-3\"]")) {
+        while (!waitForEpoch(0).get("blocking_members").toString().equals("[\"member-3\"]")) {
             assertThat(validators.values()).allMatch(ProcessHandle::isAlive);
         }
         runAsQuorum("reconfigure cancel");
-        while (!waitForEpoch(1).get("phase").asText().equals("stable")) {
+        while (!waitForEpoch(0).get("phase").asText().equals("stable")) {
             assertThat(validators.values()).allMatch(ProcessHandle::isAlive);
         }
         runCommand("reconfigure approve --config=$D/members/0/member.toml $D/proposal-1")
@@ -126,7 +126,7 @@ class ReconfigureProcessTest {
                         "add member 4 (new-bank)",
                         "member 1 (member-1) validator_public_key: ",
                         "snapshot_interval: 50 -> 40");
-        assertThat(waitForEpoch(2).get("next_member_index").asInt()).isEqualTo(5);
+        assertThat(waitForEpoch(1).get("next_member_index").asInt()).isEqualTo(5);
     }
 
     private void useChangedLimits() throws Exception {

@@ -96,7 +96,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
         this.settings = settings;
         this.tasks = tasks;
         this.lock = lock;
-        rules = EpochRules.createFirst(settings.genesis().parameters());
+        rules = EpochRules.create(settings.genesis().createCommittee());
         LogDirectory directory =
                 LogDirectory.readEnds(new SpaceCheckedDisk(disk), settings.genesis(), settings.validatorIndex());
         files = directory.files();

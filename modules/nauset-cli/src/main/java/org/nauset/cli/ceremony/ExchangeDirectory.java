@@ -1,5 +1,6 @@
 package org.nauset.cli.ceremony;
 
+import org.nauset.protocol.file.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,12 +53,7 @@ final class ExchangeDirectory {
         if (!Files.exists(file)) {
             throw new ConfigException(file, "no such file; one member writes it with `nauset ceremony roster`");
         }
-        try {
-            return new Roster(JsonDocuments.parseDocument(
-                    TextFiles.readText(file, MAX_ROSTER_SIZE_BYTES), Roster.Definition.class));
-        } catch (IllegalArgumentException | MalformedException e) {
-            throw new ConfigException(file, String.valueOf(e.getMessage()), e);
-        }
+        return JsonDocuments.readFile(file, MAX_ROSTER_SIZE_BYTES, Roster.Definition.class, GenesisFile.FORMAT_1_DEFAULTS, Roster::new);
     }
 
     void writeRoster(Roster roster) {

@@ -27,7 +27,6 @@ import org.nauset.cli.ceremony.dkg.Qualification;
 import org.nauset.cli.ceremony.dkg.Roster;
 import org.nauset.cli.ceremony.dkg.SignedDocument;
 import org.nauset.cli.ceremony.dkg.VerifiedDealing;
-import org.nauset.cli.validator.Activation;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
@@ -127,8 +126,6 @@ final class Participant {
                             .formatted(dealings.size(), roster.getQuorumSize()));
         }
         Genesis genesis = VerifiedDealing.computeGenesis(roster, dealings);
-        // The approval precedes the result, so a quorum of results comes with a quorum of approvals.
-        publishActivationApproval(genesis);
         CeremonyResult result = new CeremonyResult(computeDigest(genesis), decisions);
         progress.accept("Wrote " + exchange.publishDocument(signDocument(DocumentKind.RESULT, result)) + ".");
         return result;
@@ -164,7 +161,6 @@ final class Participant {
         // repeats this step on a backup from before it.
         exchange.publishDocument(signDocument(DocumentKind.INSTALLATION, genesisDigest));
         installer.writeFiles(shares, keys.validatorKey(), metricsAddress);
-        writeActivation(genesis);
     }
 
     /** Discloses the own shares of each qualified dealer that a repair request proves faulty; returns their names. */
@@ -185,33 +181,7 @@ final class Participant {
         return roster.signDocument(kind, memberIndex, value, keys);
     }
 
-    private void publishActivationApproval(Genesis genesis) {
-        exchange.publishDocument(signDocument(
-                DocumentKind.ACTIVATION, Activation.createUnapproved(genesis).computeApproval(keys.memberKey())));
-    }
 
-    private void writeActivation(Genesis genesis) {
-        Activation activation = Activation.createUnapproved(genesis);
-        for (SignedDocument document : exchange.readDocuments(DocumentKind.ACTIVATION, roster)) {
-            try {
-                activation =
-                        activation.addApproval(roster.getIndex(document.member()), document.parseContent(Bytes.class));
-            } catch (IllegalArgumentException e) {
-                progress.accept("%s signed an invalid activation: %s".formatted(document.member(), e.getMessage()));
-            }
-        }
-        int approvalCount = activation.record().signatures().getCount();
-        if (approvalCount >= roster.getQuorumSize()) {
-            activation.writeFile(directory.directory());
-        } else {
-            progress.accept(
-                    "%s holds %s approvals of the newest protocol version; expected quorumSize=%s. Collect them and repeat this step, or activate it later with `nauset reconfigure`."
-                            .formatted(
-                                    exchange.getDirectory(DocumentKind.ACTIVATION),
-                                    approvalCount,
-                                    roster.getQuorumSize()));
-        }
-    }
 
     private Map<CeremonyResult, Set<String>> readResults() {
         return CeremonyResult.groupResults(roster, exchange.readDocuments(DocumentKind.RESULT, roster), progress);

@@ -1,5 +1,6 @@
 package org.nauset.cli.ceremony;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -63,7 +64,7 @@ final class RosterSetup {
                                             .toList(),
                                     memberCount));
         }
-        Roster roster = new Roster(new Roster.Definition(
+        Roster roster = new Roster(new Roster.Definition(ProtocolRules.NEWEST_VERSION, 
                 System.currentTimeMillis(),
                 parameters == null ? ProtocolParameters.createDefaults(memberCount) : parameters,
                 announcements));

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.cli.enrolment.ClientFiles;
-import org.nauset.cli.validator.Activation;
 import org.nauset.cli.validator.OfflineStore;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -118,13 +117,6 @@ public final class TestClusterWriter {
         writeKey(keyDirectory.resolve("beacon-share.key"), secrets.beaconShare());
         writeKey(keyDirectory.resolve("checkpoint-share.key"), secrets.checkpointShare());
 
-        Activation activation = Activation.createUnapproved(cluster.genesis());
-        for (int index = 0; index < cluster.genesis().getQuorumSize(); index++) {
-            SigningKey memberKey = Ed25519Keys.createSigningKey(
-                    cluster.memberSecrets().get(index).memberSeed().toByteArray());
-            activation = activation.addApproval(index, activation.computeApproval(memberKey));
-        }
-        activation.writeFile(layout.getValidatorDirectory(validatorIndex));
     }
 
     /** Writes what a validator needs that joins in a later epoch: its key, its TLS identity and validator.toml. */

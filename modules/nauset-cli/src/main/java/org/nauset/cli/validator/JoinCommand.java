@@ -161,7 +161,7 @@ final class JoinCommand implements Runnable {
     private Announcement updateValidator(ValidatorConfig config) {
         Path keyDirectory = config.credentials().epochKeyDirectory();
         EpochChain epochs = EpochsOption.readKeyDirectory(keyDirectory, config.genesis())
-                .appendLaterEpochs(config.epochFiles().importedProofs())
+                .appendLaterEpochs(config.importedProofs())
                 .appendLaterEpochs(epochsOption.readEpochs(config.genesis()).getProofs());
         Member current = findCurrentMember(epochs, config.validatorIndex());
         MemberProfile profile = createProfile(config.validatorIndex(), current);

@@ -1,5 +1,6 @@
 package org.nauset.cli.ceremony;
 
+import org.nauset.protocol.version.ProtocolRules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -158,7 +159,7 @@ class CeremonyTest {
         Roster.Definition definition = ceremony.roster.getDefinition();
         ExchangeDirectory.writeJson(
                 ceremony.exchange.getRosterFile(),
-                new Roster.Definition(
+                new Roster.Definition(ProtocolRules.NEWEST_VERSION, 
                         Instant.now().plus(Duration.ofMinutes(4)).toEpochMilli(),
                         definition.parameters(),
                         definition.announcements()));
@@ -220,7 +221,7 @@ class CeremonyTest {
         Files.delete(ceremony.exchange.getRosterFile());
         assertThatThrownBy(() -> RosterSetup.createRoster(ceremony.exchange, 8, null))
                 .hasMessageContaining("7 valid announcements");
-        ceremony.exchange.writeRoster(new Roster(new Roster.Definition(
+        ceremony.exchange.writeRoster(new Roster(new Roster.Definition(ProtocolRules.NEWEST_VERSION, 
                 1,
                 ceremony.roster.getDefinition().parameters(),
                 ceremony.roster.getDefinition().announcements())));

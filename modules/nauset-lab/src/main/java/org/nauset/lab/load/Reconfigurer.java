@@ -97,10 +97,7 @@ final class Reconfigurer {
         while (clock.getFaultTimeSeconds() < scenario.load().getDrainEndSeconds()) {
             try {
                 epoch = clusterClient.fetchEpochs().getNewest().getNumber();
-                if (epoch < MembershipPlan.ACTIVATION_EPOCH) {
-                    // A proposal would compete with the activation for that epoch.
-                    failure = "the cluster has not activated its protocol version";
-                } else if (isComplete(epoch)) {
+                if (isComplete(epoch)) {
                     failure = "";
                     break;
                 } else if (clock.getFaultTimeSeconds() >= attemptEndSeconds) {

@@ -16,9 +16,6 @@ import org.nauset.protocol.genesis.Genesis;
 public record MembershipPlan(int initialCount, List<Fault> reconfigurations) {
     private static final int MIN_MEMBER_COUNT = 4;
 
-    /** The epoch that a new cluster enters by itself, to activate the newest protocol version. */
-    public static final int ACTIVATION_EPOCH = 1;
-
     /** Operators start added validators and install replacement keys this long before they propose the change. */
     public static final double PREPARATION_SECONDS = 5;
 

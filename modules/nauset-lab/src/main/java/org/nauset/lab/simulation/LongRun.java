@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import org.nauset.consensus.message.PeerMessage;
@@ -36,7 +37,7 @@ final class LongRun {
     void measureGrowth(long seed, int validatorCount, PrintWriter output) {
         SimulationContext context = SimulationContext.create(seed, null);
         ClusterKeys keys = ClusterKeys.dealCluster(
-                SignatureSuite.FAST,
+                SignatureSuite.FAST, ProtocolRules.NEWEST_VERSION,
                 ProtocolParameters.createDefaults(validatorCount),
                 validatorCount,
                 4,

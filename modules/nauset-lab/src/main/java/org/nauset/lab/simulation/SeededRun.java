@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,7 @@ final class SeededRun {
         SeededRandom random = context.random();
         int validatorCount = configuration.validatorCount();
         ClusterKeys keys = ClusterKeys.dealCluster(
-                configuration.suite(),
+                configuration.suite(), ProtocolRules.NEWEST_VERSION,
                 configuration.parameters(),
                 validatorCount,
                 configuration.gatewayCount(),

@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -106,7 +107,7 @@ final class TimedRun {
         SimulationContext context = SimulationContext.create(seed, null);
         CostMeter meter = new CostMeter();
         ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
-                SignatureSuite.FAST,
+                SignatureSuite.FAST, ProtocolRules.NEWEST_VERSION,
                 createParameters(validatorCount),
                 validatorCount,
                 validatorCount,

@@ -1,5 +1,6 @@
 package org.nauset.protocol.file;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,14 +24,15 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * and {@link #checkKeys} do it. A key that is edited afterwards changes the cluster ID.
  */
 public final class GenesisFile {
-    private static final int FORMAT_VERSION = 1;
+    /** What a file of format 1, which lacks these fields, means. */
+    public static final Map<String, Integer> FORMAT_1_DEFAULTS = Map.of("protocol_version", ProtocolRules.FIRST_VERSION);
     /** About 450,000 initial clients at 150 bytes each. */
     private static final int MAX_FILE_SIZE_BYTES = 64 << 20;
 
     private GenesisFile() {}
 
     record GenesisDocument(
-            int formatVersion,
+            int formatVersion, int protocolVersion,
             long timestampMillis,
             boolean hasDealerKeys,
             ProtocolParameters parameters,
@@ -40,16 +42,19 @@ public final class GenesisFile {
             List<ClientIdentity> initialClients) {}
 
     public static Genesis read(Path file) {
-        return JsonDocuments.readFile(file, MAX_FILE_SIZE_BYTES, GenesisDocument.class, document -> {
-            MalformedException.checkRange("format_version", document.formatVersion(), FORMAT_VERSION, FORMAT_VERSION);
+        return JsonDocuments.readFile(file, MAX_FILE_SIZE_BYTES, GenesisDocument.class, FORMAT_1_DEFAULTS, document -> {
+            MalformedException.checkRange("protocol_version", document.protocolVersion(), ProtocolRules.FIRST_VERSION, ProtocolRules.NEWEST_VERSION);
             Genesis genesis = new Genesis(
-                    document.timestampMillis(),
+                    document.protocolVersion(), document.timestampMillis(),
                     document.hasDealerKeys(),
                     document.parameters(),
                     document.members(),
                     document.beaconPublicKey(),
                     document.checkpointPublicKey(),
                     document.initialClients());
+            if (document.formatVersion() != genesis.getFormatVersion()) {
+                throw new IllegalArgumentException("format_version=%s; expected %s for protocol_version=%s".formatted(document.formatVersion(), genesis.getFormatVersion(), genesis.protocolVersion()));
+            }
             checkStructure(genesis);
             return genesis;
         });
@@ -63,7 +68,7 @@ public final class GenesisFile {
             throw new ConfigException(file, String.valueOf(e.getMessage()), e);
         }
         GenesisDocument document = new GenesisDocument(
-                FORMAT_VERSION,
+genesis.getFormatVersion(), genesis.protocolVersion(),
                 genesis.timestampMillis(),
                 genesis.hasDealerKeys(),
                 genesis.parameters(),

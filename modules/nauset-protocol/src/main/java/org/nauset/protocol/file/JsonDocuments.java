@@ -1,5 +1,7 @@
 package org.nauset.protocol.file;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -58,8 +60,13 @@ public final class JsonDocuments {
 
     /** @throws IllegalArgumentException with one line that names the field, if {@code json} is not a {@code type} */
     public static <T> T parseDocument(String json, Class<T> type) {
+        return parseDocument(json, type, Map.of());
+    }
+
+    /** @param defaults by name, the values of the top-level fields that the documents of earlier releases lack */
+    public static <T> T parseDocument(String json, Class<T> type, Map<String, Integer> defaults) {
         try {
-            T document = MAPPER.readValue(json, type);
+            T document = defaults.isEmpty() ? MAPPER.readValue(json, type) : MAPPER.treeToValue(parseTree(json, defaults), type);
             if (document == null) {
                 throw new IllegalArgumentException("the JSON value is null; expected an object");
             }
@@ -67,6 +74,14 @@ public final class JsonDocuments {
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(describeFailure(e), e);
         }
+    }
+
+    private static JsonNode parseTree(String json, Map<String, Integer> defaults) throws JsonProcessingException {
+        JsonNode tree = MAPPER.readValue(json, JsonNode.class);
+        if (tree instanceof ObjectNode fields) {
+            defaults.forEach((name, value) -> fields.putIfAbsent(name, fields.numberNode(value)));
+        }
+        return tree;
     }
 
     /** Returns the fields of a JSON object in their order, as a mutable map. Fails like {@link #parseDocument}. */
@@ -77,9 +92,14 @@ public final class JsonDocuments {
 
     /** @throws ConfigException if {@code file} is not a {@code type}, or {@code converter} rejects its content */
     public static <T, R> R readFile(Path file, int maxSizeBytes, Class<T> type, Function<T, R> converter) {
+        return readFile(file, maxSizeBytes, type, Map.of(), converter);
+    }
+
+    /** @param defaults as in {@link #parseDocument(String, Class, Map)} */
+    public static <T, R> R readFile(Path file, int maxSizeBytes, Class<T> type, Map<String, Integer> defaults, Function<T, R> converter) {
         String json = TextFiles.readText(file, maxSizeBytes);
         try {
-            return converter.apply(parseDocument(json, type));
+            return converter.apply(parseDocument(json, type, defaults));
         } catch (IllegalArgumentException | MalformedException e) {
             throw new ConfigException(file, String.valueOf(e.getMessage()), e);
         }

@@ -83,6 +83,11 @@ public record DealtCluster(Genesis genesis, List<MemberSecrets> memberSecrets, L
         return new DealtCluster(genesis, List.copyOf(memberSecrets), clientSeeds);
     }
 
+    /** The same keys, in a cluster that starts in version. */
+    public DealtCluster withProtocolVersion(int version) {
+        return new DealtCluster(genesis.withProtocolVersion(version), memberSecrets, clientSeeds);
+    }
+
     public int getGatewayCount() {
         return clientSeeds.size() - 1;
     }

@@ -14,9 +14,11 @@ import org.nauset.protocol.version.ProtocolRules;
 /**
  * The definition of a cluster. The digest of its canonical encoding is the cluster ID.
  *
+ * @param protocolVersion the version of epoch 0
  * @param hasDealerKeys true if one dealer generated every key, which is only acceptable in tests
  */
 public record Genesis(
+        int protocolVersion,
         long timestampMillis,
         boolean hasDealerKeys,
         ProtocolParameters parameters,
@@ -32,11 +34,28 @@ public record Genesis(
         initialClients = List.copyOf(initialClients);
         int validatorCount = members.size();
         checkValidatorCount(validatorCount);
+        MalformedException.checkRange("protocol_version", protocolVersion, ProtocolRules.FIRST_VERSION, 0xFFFF);
         MalformedException.checkRange("timestamp_millis", timestampMillis, 0, ByteReader.MAX_COUNTER);
         parameters.checkPriorityTierSize(validatorCount);
         for (ClientIdentity client : initialClients) {
             MalformedException.checkRange("member", client.memberIndex(), 0, validatorCount - 1L);
         }
+    }
+
+    /** A cluster that starts in the newest protocol version. */
+    public Genesis(long timestampMillis, boolean hasDealerKeys, ProtocolParameters parameters, List<GenesisMember> members,
+            Bytes beaconPublicKey, Bytes checkpointPublicKey, List<ClientIdentity> initialClients) {
+        this(ProtocolRules.NEWEST_VERSION, timestampMillis, hasDealerKeys, parameters, members, beaconPublicKey, checkpointPublicKey, initialClients);
+    }
+
+    /** The result defines another cluster. */
+    public Genesis withProtocolVersion(int version) {
+        return new Genesis(version, timestampMillis, hasDealerKeys, parameters, members, beaconPublicKey, checkpointPublicKey, initialClients);
+    }
+
+    /** Format 1 has no protocol version, and means version 1. Each genesis has exactly one format, and so one ID. */
+    public int getFormatVersion() {
+        return protocolVersion == ProtocolRules.FIRST_VERSION ? 1 : 2;
     }
 
     static void checkValidatorCount(int validatorCount) {
@@ -69,7 +88,7 @@ public record Genesis(
     public Committee createCommittee() {
         return new Committee(
                 0,
-                ProtocolRules.FIRST_VERSION,
+                protocolVersion,
                 parameters,
                 IntStream.range(0, members.size())
                         .mapToObj(index -> members.get(index).createMember(index))
@@ -88,9 +107,11 @@ public record Genesis(
 
     /** Hashes the whole genesis, so callers keep the result. */
     public SigningContext computeSigningContext() {
-        ByteWriter writer = new ByteWriter()
-                .writeUnsignedShort(SigningContext.FORMAT_VERSION)
-                .writeLong(timestampMillis)
+        ByteWriter writer = new ByteWriter().writeUnsignedShort(getFormatVersion());
+        if (getFormatVersion() > 1) {
+            writer.writeUnsignedShort(protocolVersion);
+        }
+        writer.writeLong(timestampMillis)
                 .writeBoolean(hasDealerKeys);
         parameters.write(writer);
         writer.writeList(members, GenesisMember::write)

@@ -1,5 +1,6 @@
 package org.nauset.protocol.control;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.nauset.protocol.genesis.Member;
 /** A cluster of 7 with its secrets, and the signed records of a change. */
 public final class SampleChange {
     public static final KeyDecoder DECODER = new NativeKeyDecoder();
-    public static final DealtCluster CLUSTER = DealtCluster.dealLocalCluster(7, 0, new Random(1));
+    /** It starts in the first protocol version, so that a change can activate any other. */
+    public static final DealtCluster CLUSTER = DealtCluster.dealLocalCluster(7, 0, new Random(1)).withProtocolVersion(ProtocolRules.FIRST_VERSION);
     public static final Epoch EPOCH = Epoch.createFirst(CLUSTER.genesis());
 
     private SampleChange() {}

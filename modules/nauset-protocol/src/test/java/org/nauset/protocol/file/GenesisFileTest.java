@@ -1,5 +1,9 @@
 package org.nauset.protocol.file;
 
+import org.nauset.protocol.encoding.Digest;
+import java.util.HashSet;
+import java.util.Set;
+import org.nauset.protocol.version.ProtocolRules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,11 +37,27 @@ class GenesisFileTest {
         assertThat(GenesisFile.read(file)).isEqualTo(genesis);
     }
 
+    /** WireVectorsTest checks that a file of format 1 keeps its cluster ID. */
+    @Test
+    void firstProtocolVersionDefinesTheClusterAndItsFirstCommittee() {
+        Set<Digest> clusterIds = new HashSet<>();
+        for (int version = 1; version <= ProtocolRules.NEWEST_VERSION; version++) {
+            GenesisFile.write(file, genesis.withProtocolVersion(version));
+            assertThat(GenesisFile.read(file).createCommittee().protocolVersion()).isEqualTo(version);
+            clusterIds.add(GenesisFile.read(file).computeSigningContext().clusterId());
+        }
+        assertThat(clusterIds).hasSize(ProtocolRules.NEWEST_VERSION);
+
+        GenesisFile.write(file, genesis.withProtocolVersion(ProtocolRules.NEWEST_VERSION + 1));
+        assertThatThrownBy(() -> GenesisFile.read(file)).hasMessageContaining("protocol_version=");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
-                "\"format_version\" : 1 | \"format_version\" : 2              | format_version=2",
+                "\"format_version\" : 2 | \"format_version\" : 3              | format_version=3",
+                "\"format_version\" : 2 | \"format_version\" : 1              | expected 2 for protocol_version",
                 "\"gc_depth\" : 100     | \"gc_depth\" : 1                    | gc_depth=1",
                 "\"gc_depth\" : 100     | \"gc_depth\" : 100.5                | gc_depth: expected an integer",
                 "\"gc_depth\" : 100     | \"gc_depth\" : null                 | gc_depth",

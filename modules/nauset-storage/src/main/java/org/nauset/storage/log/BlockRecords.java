@@ -71,7 +71,7 @@ public final class BlockRecords {
             throw new IllegalArgumentException("sources at height=" + block.getHeight() + " select entryCount="
                     + sourceEntryCount + "; expected " + block.entries().size());
         }
-        RecordType type = rules.epoch() == 0 ? RecordType.BUILT_BLOCK : RecordType.EPOCH_BLOCK;
+        RecordType type = rules.isImplied() ? RecordType.BUILT_BLOCK : RecordType.EPOCH_BLOCK;
         return log.appendRecord(type, estimateBodyBytes(block, BYTES_PER_BUILT_ENTRY), writer -> {
             writePrefix(block, sources, writer);
             if (type == RecordType.EPOCH_BLOCK) {
@@ -169,7 +169,7 @@ public final class BlockRecords {
         Batch batch = Batch.read(reader);
         EpochRules rules = record.getType() == RecordType.EPOCH_BLOCK
                 ? EpochRules.read(reader)
-                : EpochRules.createFirst(cursor.getParameters());
+                : EpochRules.createImplied(cursor.getParameters());
         BlockHeader header = checkpoint.header();
         MalformedException.checkRange("height", header.height(), row.height(), row.height());
         List<Entry> entries = new ArrayList<>(Math.min(header.entryCount(), reader.getRemainingBytes()));

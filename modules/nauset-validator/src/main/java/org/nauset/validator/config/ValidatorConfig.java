@@ -1,5 +1,9 @@
 package org.nauset.validator.config;
 
+import org.nauset.protocol.file.EpochProofFile;
+import org.nauset.protocol.epoch.EpochProof;
+import java.nio.file.Files;
+import java.util.List;
 import java.nio.file.Path;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreTuning;
@@ -16,7 +20,7 @@ public record ValidatorConfig(
         Genesis genesis,
         int validatorIndex,
         ValidatorCredentials credentials,
-        EpochFiles epochFiles,
+        List<EpochProof> importedProofs,
         NetworkConfig network,
         StorageConfig storage,
         ThreadCounts threadCounts,
@@ -61,13 +65,15 @@ public record ValidatorConfig(
         CoreTuning tuning = readTuning(config);
         HighLoadTuning highLoad = readHighLoadTuning(config, genesis.getValidatorCount());
         CredentialFiles credentialFiles = CredentialFiles.read(config, storage.dataDirectory());
-        EpochFiles epochFiles = EpochFiles.read(config, genesis);
+        Path epochFile = config.getPath("epoch_file", "epochs.json");
+        // Only the default file may be missing.
+        List<EpochProof> importedProofs = config.hasKey("epoch_file") || Files.exists(epochFile) ? EpochProofFile.read(epochFile, genesis).getProofs() : List.of();
         config.rejectUnknownKeys();
         return new ValidatorConfig(
                 genesis,
                 validatorIndex,
-                credentialFiles.loadCredentials(genesis, validatorIndex, epochFiles.importedProofs()),
-                epochFiles,
+                credentialFiles.loadCredentials(genesis, validatorIndex, importedProofs),
+                importedProofs,
                 network,
                 storage,
                 threadCounts,

@@ -163,7 +163,6 @@ final class ValidatorAssembly {
 
         EpochStatus epoch = publisher.getStatus().epoch();
         certificate.updateCertificate(runner.getEpochChain(), epoch.change());
-        submitActivation(epoch, publisher);
         warnOfUnusedAddresses(runner.getEpochChain().getNewest().committee());
         transport.start();
         listenForClients(server);
@@ -239,7 +238,7 @@ final class ValidatorAssembly {
                     schemes,
                     this::createCoreSettings,
                     secrets,
-                    config.epochFiles().importedProofs(),
+                    config.importedProofs(),
                     ports);
         } catch (MalformedException exception) {
             throw new ConfigException(
@@ -258,19 +257,6 @@ final class ValidatorAssembly {
                         .withHighLoad(config.highLoad()));
     }
 
-    /** The activation applies only until the cluster has ordered its first control record. */
-    private void submitActivation(EpochStatus status, EpochService epochs) {
-        StartRecord activation = config.epochFiles().activation();
-        if (activation != null
-                && status.epoch().getNumber() == 0
-                && status.change().isApplicable(activation)) {
-            try {
-                epochs.addApprovals(activation);
-            } catch (MalformedException exception) {
-                LOGGER.warn("Ignoring activation_file: {}", exception.getMessage());
-            }
-        }
-    }
 
     /** This is no error, because an operator may set the address of a member before the change that adds it. */
     private void warnOfUnusedAddresses(Committee committee) {

@@ -7,6 +7,5 @@ public enum DocumentKind {
     COMPLAINT,
     RESULT,
     REPAIR,
-    INSTALLATION,
-    ACTIVATION
+    INSTALLATION
 }

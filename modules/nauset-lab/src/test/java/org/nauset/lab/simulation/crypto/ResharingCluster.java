@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.crypto;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -117,7 +118,7 @@ final class ResharingCluster {
         random = new SeededRandom(seed);
         schemes = suite.createSchemes();
         keys = ClusterKeys.dealCluster(
-                suite, ProtocolParameters.createDefaults(validatorCount), validatorCount, 0, random);
+                suite, ProtocolRules.NEWEST_VERSION, ProtocolParameters.createDefaults(validatorCount), validatorCount, 0, random);
         epoch = Epoch.createFirst(keys.getGenesis());
         for (int index = 0; index < validatorCount; index++) {
             nodes.add(new Node(

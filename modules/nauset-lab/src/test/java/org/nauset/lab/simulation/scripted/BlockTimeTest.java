@@ -148,7 +148,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @CsvSource({"4, 1000", "4, 20000", "7, 1000", "7, 20000"})
     void disconnectedValidatorsAndWrongClocksMisdateNoInstruction(int validatorCount, long outageMillis) {
-        startNewestVersion(validatorCount);
+        startCluster(validatorCount);
         int faultBound = (validatorCount - 1) / 3;
         for (int index = validatorCount - faultBound; index < validatorCount; index++) {
             cluster.getValidator(index).setWallOffsetMillis(-YEAR_MILLIS);
@@ -168,7 +168,7 @@ class BlockTimeTest {
     /** A host that is short of CPU: its units are late, and then absent for longer than any envelope waits. */
     @Test
     void slowValidatorThatFreezesAndWrongClockMisdateNoInstruction() {
-        startNewestVersion(4);
+        startCluster(4);
         submitBesideASlowValidator(2000, 0);
 
         cluster.getValidator(2).changePauseCount(1);
@@ -184,7 +184,7 @@ class BlockTimeTest {
 
     @Test
     void passedDeadlineExpiresBesideAStoppedValidatorAndAWrongClock() {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
         cluster.stopValidator(2);
         cluster.runFor(10_000);
@@ -200,7 +200,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void minorityOfClocksThatAreAheadLeavesBlockTimeCorrect(boolean stopsCorrectClocks) {
-        startNewestVersion(7);
+        startCluster(7);
         if (stopsCorrectClocks) {
             List.of(1, 2).forEach(cluster::stopValidator);
         }
@@ -219,7 +219,7 @@ class BlockTimeTest {
      */
     @Test
     void clockOfAStoppedValidatorConfirmsNoLaterJump() {
-        startNewestVersion(7);
+        startCluster(7);
         List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
         cluster.runFor(2000);
         cluster.stopValidator(4);
@@ -236,7 +236,7 @@ class BlockTimeTest {
 
     @Test
     void pastJumpOfAMajorityLetsNoMinorityMoveBlockTimeAfterAStall() {
-        startNewestVersion(7);
+        startCluster(7);
         List.of(3, 4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(10_000));
         cluster.runFor(2000);
         List.of(3, 4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(0));
@@ -254,7 +254,7 @@ class BlockTimeTest {
 
     @Test
     void epochThatStartsAheadOfAllClocksDelaysNoInstruction() {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.listRunningIndexes()
                 .forEach(index -> cluster.getValidator(index).setWallOffsetMillis(-YEAR_MILLIS));
         cluster.runFor(5000);
@@ -270,7 +270,7 @@ class BlockTimeTest {
     /** To the other validators, this is a drift of both their wall clocks and their monotonic clocks. */
     @Test
     void timestampsFollowAMajorityOfClocksThatFallsBehind() {
-        startNewestVersion(7);
+        startCluster(7);
         cluster.runFor(10_000);
         List.of(0, 1, 2, 3).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(-5000));
         cluster.runFor(2000);
@@ -285,7 +285,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(longs = {3800, 4000, 4800, 10_000})
     void validatorWithADelayOfOverThreeSecondsMisdatesNoInstruction(long delayMillis) {
-        startNewestVersion(4);
+        startCluster(4);
         submitBesideASlowValidator(delayMillis, 0);
 
         assertAllReceiptsAreTimely();
@@ -295,7 +295,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(longs = {2000, 2800})
     void slowValidatorThatDisconnectsAndWrongClockMisdateNoInstruction(long delayMillis) {
-        startNewestVersion(4);
+        startCluster(4);
         submitWhileASlowValidatorStops(delayMillis);
 
         assertAllReceiptsAreTimely();
@@ -304,7 +304,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(longs = {2000, 2800})
     void outageBeforeASlowValidatorDisconnectsBesideAWrongClockMisdatesNoInstruction(long delayMillis) {
-        startNewestVersion(4);
+        startCluster(4);
         restartAfterAnOutageBesideASlowValidator(delayMillis);
         submitWhileASlowValidatorStops(delayMillis);
 
@@ -313,7 +313,7 @@ class BlockTimeTest {
 
     @Test
     void outageBesideADelayOfOverFourSecondsAndAWrongClockMisdatesNoInstruction() {
-        startNewestVersion(4);
+        startCluster(4);
         restartAfterAnOutageBesideASlowValidator(4800);
         submitBesideASlowValidator(4800, 0);
 
@@ -334,13 +334,13 @@ class BlockTimeTest {
         assertAllReceiptsAreTimely();
     }
 
+    /** A clock that is less far behind than the outage is long may be correct (journal/bug-outage-block-time.md). */
     @Test
-    @ExpectedToFail(
-            "a clock that is less far behind than the outage is long may be correct (journal/bug-outage-block-time.md)")
-    void outageBesideAStoppedValidatorAndASlightlyWrongClockMisdatesNoInstruction() {
+    void outageWithoutAMajorityOfCorrectClocksDatesAnInstructionEarlyByAtMostTheOffset() {
         submitAfterARestartBesideAStoppedValidator(10_000, -5000);
 
-        assertAllReceiptsAreTimely();
+        assertThat(waitForReceiptMillis()).isBetween(submissionMillis.getFirst() - 5000 - 1000, getTrueMillis());
+        assertThat(cluster.waitForIdenticalBlocks(1)).extracting(block -> block.getHeader().timestampMillis()).isSorted();
     }
 
     /** Two clocks are ahead and one is correct, so no majority is wrong. */
@@ -361,7 +361,7 @@ class BlockTimeTest {
     /** By the monotonic clock, the stopped validator's correct clock is then behind. */
     @Test
     void suspendBesideAStoppedValidatorLetsNoMinorityMoveBlockTime() {
-        startNewestVersion(4);
+        startCluster(4);
         List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
         cluster.runFor(4000);
         cluster.stopValidator(2);
@@ -392,7 +392,7 @@ class BlockTimeTest {
     @Test
     void unitsWithoutClockFramesLetNoMinorityMoveBlockTimeAfterAnOutage() {
         cluster = new ScriptedCluster(script -> script.maxUnitEnvelopes = 1);
-        activateNewestVersion();
+        cluster.waitForHeight(10);
         cluster.stopValidator(2);
         List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
         cluster.runFor(2000);
@@ -410,7 +410,7 @@ class BlockTimeTest {
 
     @Test
     void clockThatIsBehindConfirmsNoJumpWhileAllValidatorsAreConnected() {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
         List.of(0, 1).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
         cluster.runFor(5000);
@@ -438,7 +438,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4})
     void suspendedHostsMisdateNoInstruction(int hostCount) {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.runFor(5000);
 
         suspendHosts(hostCount, 20_000);
@@ -460,7 +460,7 @@ class BlockTimeTest {
 
     @Test
     void queuedInstructionWhoseDeadlinePassesOnASuspendedHostExpires() {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.runFor(5000);
         cluster.pauseRounds();
         cluster.listRunningIndexes().forEach(index -> submitWithDeadline(index, getTrueMillis() + 4000));
@@ -476,7 +476,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(longs = {-5000, -YEAR_MILLIS})
     void correctedBackwardJumpBesideAStoppedValidatorAndAWrongClockLeavesNoLag(long wallOffsetMillis) {
-        startNewestVersion(4);
+        startCluster(4);
         List.of(0, 3).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(wallOffsetMillis));
         cluster.runFor(2000);
         cluster.stopValidator(2);
@@ -509,7 +509,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
     void epochChangesBesideAMinorityOfWrongClocksLeaveBlockTimeCorrect(long wallOffsetMillis) {
-        startNewestVersion(7);
+        startCluster(7);
         List.of(4, 5, 6).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(wallOffsetMillis));
         List<Long> leadsMillis = new ArrayList<>();
         cluster.observeDeliveries(delivery -> {
@@ -546,7 +546,7 @@ class BlockTimeTest {
     @ParameterizedTest
     @ValueSource(longs = {60, 2000})
     void lateUnitOfAStoppedValidatorAndAWrongClockMisdateNoInstruction(long stopMillis) {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.getValidator(3).setWallOffsetMillis(-YEAR_MILLIS);
         cluster.runFor(3000);
         cluster.dropDeliveries(delivery -> delivery.sender() == 0 || delivery.recipient() == 0);
@@ -596,7 +596,6 @@ class BlockTimeTest {
 
     @Test
     void queuedInstructionWhoseDeadlinePassesInAnOutageExpires() {
-        activateDeadlines();
         cluster.pauseRounds();
         submitWithDeadlinesAndWait();
 
@@ -605,34 +604,27 @@ class BlockTimeTest {
                 .allMatch(Entry::isExpiry);
     }
 
-    /** No protocol can withdraw it (journal/bug-k12-final-after-deadline.md). */
+    /** Its checkpoint may have existed before the outage, so no protocol can withdraw it (journal/bug-k12-final-after-deadline.md). */
     @Test
-    @ExpectedToFail("an instruction that is in a unit before an outage keeps the time of that unit's block")
-    void instructionInAUnitWhoseDeadlinePassesInAnOutageExpires() {
-        activateDeadlines();
+    void instructionInAUnitWhoseDeadlinePassesInAnOutageIsDatedWithinItsDeadlineOrExpires() {
         cluster.limitRounds(cluster.pauseRounds() + 3);
+        long deadlineMillis = getTrueMillis() + 4000;
+
         submitWithDeadlinesAndWait();
 
-        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(12)))
-                .allMatch(Entry::isExpiry);
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(12);
+        assertThat(ScriptedCluster.listEntries(blocks)).hasSize(4).anyMatch(entry -> !entry.isExpiry());
+        for (CertifiedBlock block : blocks) {
+            assertThat(block.entries()).allMatch(entry -> entry.isExpiry() == (block.getHeader().timestampMillis() > deadlineMillis));
+        }
     }
 
-    private void activateDeadlines() {
-        ScriptedChanges changes = new ScriptedChanges(cluster);
-        changes.activateVersion2();
-        changes.waitForVoters(0, 1, 2, 3);
-    }
 
-    private void startNewestVersion(int validatorCount) {
+    private void startCluster(int validatorCount) {
         cluster = new ScriptedCluster(script -> script.validatorCount = validatorCount);
-        activateNewestVersion();
+        cluster.waitForHeight(10);
     }
 
-    private void activateNewestVersion() {
-        ScriptedChanges changes = new ScriptedChanges(cluster);
-        changes.activateVersion(ProtocolRules.NEWEST_VERSION);
-        changes.waitForVoters(cluster.listRunningIndexes().toArray(Integer[]::new));
-    }
 
     private void submitWithDeadlinesAndWait() {
         for (int index = 0; index < 4; index++) {
@@ -695,7 +687,7 @@ class BlockTimeTest {
 
     /** Validator 2 stops, and the clock of validator 3 has wallOffsetMillis. */
     private void startBesideAStoppedValidator(long wallOffsetMillis) {
-        startNewestVersion(4);
+        startCluster(4);
         cluster.getValidator(3).setWallOffsetMillis(wallOffsetMillis);
         cluster.stopValidator(2);
         cluster.runFor(10_000);

@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.scripted;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -13,6 +14,7 @@ import org.nauset.storage.StoreSettings;
 
 /** The settings of a {@link ScriptedCluster}. A test overwrites the defaults that matter to it. */
 final class ClusterScript {
+    int protocolVersion = ProtocolRules.NEWEST_VERSION;
     int validatorCount = 4;
     /** Machines that are stopped until the test starts them. */
     int spareCount;
@@ -40,6 +42,11 @@ final class ClusterScript {
     List<Integer> byzantineIndexes = List.of();
     /** Lying actions of validators that do run a core. */
     List<Fault> lies = List.of();
+
+    /** Lets the test call {@link ScriptedChanges#activateNewestVersion}. */
+    void startInPreviousVersion() {
+        protocolVersion = ProtocolRules.NEWEST_VERSION - 1;
+    }
 
     ProtocolParameters createParameters() {
         return new ProtocolParameters(

@@ -325,12 +325,12 @@ class EpochBoundaryTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void validatorWaitsAtTheBoundaryUntilItsKeyDirectoryIsWritable(boolean isDownAtTheBoundary) {
-        startCluster(_ -> {});
+        startCluster(ClusterScript::startInPreviousVersion);
         cluster.getValidator(3).getSecretStore().setReadOnly(true);
         if (isDownAtTheBoundary) {
             cluster.stopValidator(3);
         }
-        changes.activateVersion2();
+        changes.activateNewestVersion();
         if (isDownAtTheBoundary) {
             cluster.startValidator(3);
         }
@@ -350,11 +350,11 @@ class EpochBoundaryTest {
 
     @Test
     void validatorSignsNothingInAnEpochUntilItHasRecordedIt() {
-        startCluster(_ -> {});
+        startCluster(ClusterScript::startInPreviousVersion);
         SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
         cluster.simulation.setChangeStepListener(
                 () -> store.setReadOnly(store.listNames().contains("proof-1")));
-        changes.activateVersion2();
+        changes.activateNewestVersion();
         cluster.runFor(3000);
         long sentRound = cluster.getValidator(3).getHighestSentRound();
         cluster.stopValidator(3);
@@ -374,9 +374,9 @@ class EpochBoundaryTest {
 
     @Test
     void validatorStartsFromASnapshotOfAnEpochThatItCouldNotRecord() {
-        startCluster(script -> script.snapshotInterval = 10);
+        startCluster(script -> { script.startInPreviousVersion(); script.snapshotInterval = 10; });
         cluster.stopValidator(3);
-        changes.activateVersion2();
+        changes.activateNewestVersion();
         cluster.waitForHeight(cluster.getStatus(0).certifiedHeight() + 400);
         SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
         cluster.simulation.setChangeStepListener(

@@ -161,10 +161,10 @@ class EpochChangeTest {
 
     @Test
     void versionIsActivatedWhileOneValidatorIsDown() {
-        startCluster(_ -> {});
+        startCluster(ClusterScript::startInPreviousVersion);
         cluster.stopValidator(3);
 
-        Epoch epoch = changes.activateVersion2();
+        Epoch epoch = changes.activateNewestVersion();
         changes.waitForVoters(0, 1, 2);
         cluster.startValidator(3);
         cluster.stopValidator(0);

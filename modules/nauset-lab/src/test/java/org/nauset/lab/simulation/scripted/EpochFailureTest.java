@@ -275,12 +275,12 @@ class EpochFailureTest {
     /** The validator signs in epoch 1, loses its whole machine, and recovers among peers that are still in epoch 0. */
     @Test
     void validatorThatRecoveredAboveTheBoundaryRecoversAgainInTheNextEpoch() {
-        startCluster(script -> script.gcDepth = 1000);
+        startCluster(script -> { script.startInPreviousVersion(); script.gcDepth = 1000; });
         List<ControlRecord> sentRecords = observeRecords();
         cluster.dropDeliveries(delivery -> sentRecords.stream().anyMatch(ReadyRecord.class::isInstance)
                 && (delivery.recipient() != 3 || changes.chain.getCommittee().epoch() == 1)
                 && (delivery.message() instanceof CheckpointShare || delivery.message() instanceof BlockReply));
-        changes.activateVersion2();
+        changes.activateNewestVersion();
         cluster.runFor(200);
         assertThat(changes.getEpoch(3)).isEqualTo(1);
         cluster.stopValidator(3);
@@ -316,8 +316,8 @@ class EpochFailureTest {
 
     @Test
     void proofsThatWereDeletedUnderARunningValidatorAreStoredAgain() {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
         eraseSecrets(3, "");
         changes.changeCommittee(proposal -> proposal);
@@ -348,8 +348,8 @@ class EpochFailureTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void validatorWithADamagedEnteredEpochVotesAgain(boolean isEmpty) {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
         cluster.stopValidator(3);
         SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
@@ -366,8 +366,8 @@ class EpochFailureTest {
 
     @Test
     void storesTheEnteredEpochInTheFormatOfTheEarlierRelease() {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
 
         assertThat(cluster.getValidator(3).getSecretStore().readSecret("entered-epoch"))
@@ -378,8 +378,8 @@ class EpochFailureTest {
     @ParameterizedTest
     @ValueSource(strings = {"entered-epoch", "entered-epoch-checksum"})
     void repairsAMismatchOfTheEnteredEpochAndItsChecksum(String staleName) {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
         SimulatedSecretStore store = cluster.getValidator(3).getSecretStore();
         Bytes staleContent = store.readSecret(staleName);
@@ -397,8 +397,8 @@ class EpochFailureTest {
 
     @Test
     void votesWithAStaleChecksumThatItCannotRepair() {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
         cluster.runFor(1000);
         cluster.stopValidator(3);
@@ -413,8 +413,8 @@ class EpochFailureTest {
 
     @Test
     void enteredEpochWithoutAChecksumStillCounts() {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
         cluster.stopValidator(3);
         cluster.getValidator(3).getSecretStore().eraseSecret("entered-epoch-checksum");
@@ -444,8 +444,8 @@ class EpochFailureTest {
 
     @Test
     void dataDirectoryWithoutItsEpochProofsNamesTheRemedy() {
-        startCluster(_ -> {});
-        changes.activateVersion2();
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.activateNewestVersion();
         changes.waitForVoters(3);
         cluster.stopValidator(3);
         eraseSecrets(3, "proof-");

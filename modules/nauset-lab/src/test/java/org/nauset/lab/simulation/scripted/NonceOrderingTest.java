@@ -20,7 +20,7 @@ class NonceOrderingTest {
     @ValueSource(booleans = {false, true})
     void idleClusterProvesANewBlockAtTheUsualRoundInterval(boolean changesEpoch) {
         if (changesEpoch) {
-            new ScriptedChanges(cluster).activateVersion2();
+            new ScriptedChanges(cluster).changeCommittee(proposal -> proposal);
         }
         cluster.runFor(5000);
         long earlierHeight = cluster.getStatus(0).certifiedHeight();

@@ -1,5 +1,6 @@
 package org.nauset.lab.simulation.scripted;
 
+import org.nauset.protocol.version.ProtocolRules;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -40,13 +41,10 @@ final class ScriptedChanges {
         return completeChange(submitProposal(change));
     }
 
-    Epoch activateVersion2() {
-        return activateVersion(2);
-    }
 
-    Epoch activateVersion(int protocolVersion) {
+    Epoch activateNewestVersion() {
         return completeChange(consortium.approveProposal(Proposal.createActivation(
-                chain.getCommittee(), chain.getChange().counter(), protocolVersion)));
+                chain.getCommittee(), chain.getChange().counter(), ProtocolRules.NEWEST_VERSION)));
     }
 
     /** Repeats the record, as members do until the change has started. */

@@ -23,7 +23,7 @@ class SigningPermissionTest {
     private static final int INDEX = 3;
 
     /** The lie never starts. It only lets validator 3 fork without failing the checkers. */
-    private final ScriptedCluster cluster = new ScriptedCluster(script ->
+    private ScriptedCluster cluster = new ScriptedCluster(script ->
             script.lies = List.of(Fault.createLie(3600, Fault.NO_END_SECONDS, FaultAction.CENSOR, List.of(INDEX), 2)));
 
     private final ByzantinePeer otherInstance = new ByzantinePeer(cluster, INDEX);
@@ -153,12 +153,13 @@ class SigningPermissionTest {
     /** Its claim was of the previous epoch, and an observer makes none, so another process may enter the epoch beside it. */
     @Test
     void instanceThatHasNotSignedSinceItsRecoveryClaimsTheNextEpochFirst() {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
         cluster.limitRounds(0, 0);
         cluster.replaceDisk(0);
         cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
         cluster.runFor(1000);
         ScriptedChanges changes = new ScriptedChanges(cluster);
-        long startHeight = changes.activateVersion2().startHeight();
+        long startHeight = changes.activateNewestVersion().startHeight();
         cluster.waitUntil("the next epoch", () -> changes.getEpoch(0) == 1);
 
         cluster.resumeRounds();

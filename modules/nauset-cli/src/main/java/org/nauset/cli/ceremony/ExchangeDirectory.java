@@ -1,6 +1,5 @@
 package org.nauset.cli.ceremony;
 
-import org.nauset.protocol.file.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +16,8 @@ import org.nauset.cli.ceremony.dkg.DocumentKind;
 import org.nauset.cli.ceremony.dkg.Roster;
 import org.nauset.cli.ceremony.dkg.SignedDocument;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.Genesis;
@@ -53,7 +52,8 @@ final class ExchangeDirectory {
         if (!Files.exists(file)) {
             throw new ConfigException(file, "no such file; one member writes it with `nauset ceremony roster`");
         }
-        return JsonDocuments.readFile(file, MAX_ROSTER_SIZE_BYTES, Roster.Definition.class, GenesisFile.FORMAT_1_DEFAULTS, Roster::new);
+        return JsonDocuments.readFile(
+                file, MAX_ROSTER_SIZE_BYTES, Roster.Definition.class, GenesisFile.FORMAT_1_DEFAULTS, Roster::new);
     }
 
     void writeRoster(Roster roster) {

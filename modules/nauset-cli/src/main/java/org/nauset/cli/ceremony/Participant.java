@@ -181,8 +181,6 @@ final class Participant {
         return roster.signDocument(kind, memberIndex, value, keys);
     }
 
-
-
     private Map<CeremonyResult, Set<String>> readResults() {
         return CeremonyResult.groupResults(roster, exchange.readDocuments(DocumentKind.RESULT, roster), progress);
     }

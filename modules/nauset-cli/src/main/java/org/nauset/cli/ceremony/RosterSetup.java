@@ -1,6 +1,5 @@
 package org.nauset.cli.ceremony;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -16,6 +15,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The steps before there is a roster: announcing a member, and listing all members. */
 final class RosterSetup {
@@ -64,7 +64,8 @@ final class RosterSetup {
                                             .toList(),
                                     memberCount));
         }
-        Roster roster = new Roster(new Roster.Definition(ProtocolRules.NEWEST_VERSION, 
+        Roster roster = new Roster(new Roster.Definition(
+                ProtocolRules.NEWEST_VERSION,
                 System.currentTimeMillis(),
                 parameters == null ? ProtocolParameters.createDefaults(memberCount) : parameters,
                 announcements));

@@ -41,9 +41,8 @@ final class StatusTable {
             notes.add(status.getRole().name().toLowerCase(Locale.ROOT));
         }
         if (status.getMissingBlockHeight() > 0) {
-            // Release 0.1.0 reports no count.
-            notes.add("backfill from height " + status.getMissingBlockHeight()
-                    + (status.getMissingBlockCount() > 0 ? ", " + status.getMissingBlockCount() + " blocks left" : ""));
+            notes.add("backfill from height " + status.getMissingBlockHeight() + ", " + status.getMissingBlockCount()
+                    + " blocks left");
         }
         if (status.getUnobtainableBlockCount() > 0) {
             notes.add(status.getUnobtainableBlockCount() + " blocks unobtainable");
@@ -131,7 +130,7 @@ final class StatusTable {
                         status.getConnectedPeersCount(),
                         formatGigabytes(status.getStoredBytes()),
                         formatGigabytes(status.getFreeDiskBytes()),
-                        status.getSoftwareVersion().isEmpty() ? "0.1.0" : status.getSoftwareVersion(),
+                        status.getSoftwareVersion(),
                         formatSafeOperation(status),
                         formatStoredHeights(status),
                         String.join("; ", notes));
@@ -174,7 +173,7 @@ final class StatusTable {
                 && status.getMillisSinceCheckpoint() > ServiceStatus.CHECKPOINT_TIMEOUT_MILLIS;
     }
 
-    /** Release 0.1.0 shows it only by its rounds. */
+    /** A validator that signs far behind the quorum helps to form none. */
     private static boolean hasStoppedSigning(ValidatorStatus status) {
         return status.getHasStoppedSigning()
                 || status.getQuorumRound() - status.getLastSignedRound() > MAX_SIGNING_LAG_ROUNDS;

@@ -12,7 +12,6 @@ import org.nauset.cli.enrolment.ClientFiles;
 import org.nauset.cli.validator.OfflineStore;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
@@ -116,7 +115,6 @@ public final class TestClusterWriter {
         Path keyDirectory = layout.getValidatorKeyDirectory(validatorIndex);
         writeKey(keyDirectory.resolve("beacon-share.key"), secrets.beaconShare());
         writeKey(keyDirectory.resolve("checkpoint-share.key"), secrets.checkpointShare());
-
     }
 
     /** Writes what a validator needs that joins in a later epoch: its key, its TLS identity and validator.toml. */

@@ -1,11 +1,9 @@
 package org.nauset.cli.reconfigure;
 
-import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +22,6 @@ import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.version.ProtocolRules;
 
 /** Blocking calls to all validators at once, about the change of committee. */
 public final class ChangeClient implements AutoCloseable {
@@ -96,26 +93,14 @@ public final class ChangeClient implements AutoCloseable {
         }
     }
 
-    /** The indexes of the members whose validators answer as release 0.1.0, which reports no software version. */
-    Set<Integer> findOutdatedMembers(ClusterView view) {
-        Replies<Boolean> replies = callValidators(
-                view.getCommittee(),
-                memberIndex -> view.errors().containsKey(memberIndex)
-                        && client.getStatus(memberIndex).getSoftwareVersion().isEmpty());
-        return Maps.filterValues(replies.values, Boolean::booleanValue).keySet();
-    }
-
     /** By member index, the highest protocol version of each validator that answers. Calls none unless version is new. */
     Map<Integer, Integer> findNewestVersions(ClusterView view, int version) {
         if (version <= view.getCommittee().protocolVersion()) {
             return Map.of();
         }
-        // A release that reports none supports version 2, unless findOutdatedMembers names it.
         return callValidators(
                         view.getCommittee(),
-                        memberIndex -> Math.max(
-                                ProtocolRules.DEADLINE_VERSION,
-                                client.getStatus(memberIndex).getNewestProtocolVersion()))
+                        memberIndex -> client.getStatus(memberIndex).getNewestProtocolVersion())
                 .values;
     }
 

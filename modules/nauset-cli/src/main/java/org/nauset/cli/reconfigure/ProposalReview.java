@@ -3,7 +3,6 @@ package org.nauset.cli.reconfigure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
@@ -54,19 +53,6 @@ final class ProposalReview {
         }
     }
 
-    /** @param outdatedMembers the indexes of the members whose validators run release 0.1.0 */
-    void checkReleases(Set<Integer> outdatedMembers) {
-        List<String> names = next.listRecipients().stream()
-                .filter(member -> outdatedMembers.contains(member.memberIndex()))
-                .map(Member::name)
-                .toList();
-        if (!names.isEmpty()) {
-            throw new CommandException(
-                    "the validators of " + names
-                            + " run release 0.1.0, which stops at the first change. Upgrade them, or propose with --absent or --remove");
-        }
-    }
-
     /** @param newestVersions by member index, the highest protocol version of the validators that have answered */
     void checkVersions(Map<Integer, Integer> newestVersions) {
         List<String> names = next.listRecipients().stream()
@@ -97,7 +83,6 @@ final class ProposalReview {
                 .forEach(member -> lines.add("  remove " + formatMember(member) + " and revoke its clients"));
         next.members().forEach(member -> describeMember(lines, member));
         lines.add(describeMargin());
-        lines.add(describeOutdatedClients());
         return lines;
     }
 
@@ -164,20 +149,6 @@ final class ProposalReview {
                         next.getAbsentCount(),
                         next.getFaultBound() - next.getAbsentCount() + 1,
                         next.listRecipients().size());
-    }
-
-    private String describeOutdatedClients() {
-        Committee first = epochs.getEpoch(0).committee();
-        long reachableCount = first.members().stream()
-                .filter(original -> {
-                    Member member = next.findRecipient(original.memberIndex());
-                    return member != null
-                            && member.validatorPublicKey().equals(original.validatorPublicKey())
-                            && member.clientAddress().equals(original.clientAddress());
-                })
-                .count();
-        return "Clients of release 0.1.0 will reach %s validators, and need %s to discover their start."
-                .formatted(reachableCount, first.getQuorumSize());
     }
 
     private static Map<String, Object> listFields(Member member) {

@@ -50,7 +50,6 @@ public final class ReconfigureCommand {
         void reviewProposal(ChangeClient client, ClusterView view, ApprovalFile proposal) {
             ProposalReview review = new ProposalReview(view.epochs(), proposal);
             review.checkProposal(allowsManyAbsent);
-            review.checkReleases(client.findOutdatedMembers(view));
             review.checkVersions(client.findNewestVersions(
                     view, proposal.record().proposal().committee().protocolVersion()));
             review.describeProposal().forEach(System.err::println);
@@ -190,14 +189,6 @@ public final class ReconfigureCommand {
             ChangeClient client, Credentials credentials, ClusterView view, ControlRecord record) {
         credentials.checkRole(CallerRole.MEMBER);
         int memberIndex = credentials.getCaller().memberIndex();
-        // A quorum of approvals then implies that the validators of release 0.1.0, which skip records, lack a quorum.
-        if (view.getEpoch().getNumber() == 0
-                && view.state().counter() == 0
-                && view.errors().containsKey(memberIndex)) {
-            throw new CommandException(
-                    "the first approval needs this member's own validator, running a release after 0.1.0: "
-                            + view.errors().get(memberIndex));
-        }
         ControlRecord sent = client.sendApprovals(
                 view, record.addSignature(view.getEpoch().getSigningContext(), memberIndex, credentials.getKey()));
         printLine(StatusLine.ApprovalLine.create(view, sent.computeStatementDigest(), sent.signatures()));

@@ -1,6 +1,5 @@
 package org.nauset.cli.ceremony;
 
-import org.nauset.protocol.version.ProtocolRules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +34,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.version.ProtocolRules;
 import supranational.blst.P2_Affine;
 
 /** Seven members, so f = 2 and q = 5. */
@@ -159,7 +159,8 @@ class CeremonyTest {
         Roster.Definition definition = ceremony.roster.getDefinition();
         ExchangeDirectory.writeJson(
                 ceremony.exchange.getRosterFile(),
-                new Roster.Definition(ProtocolRules.NEWEST_VERSION, 
+                new Roster.Definition(
+                        ProtocolRules.NEWEST_VERSION,
                         Instant.now().plus(Duration.ofMinutes(4)).toEpochMilli(),
                         definition.parameters(),
                         definition.announcements()));
@@ -221,7 +222,8 @@ class CeremonyTest {
         Files.delete(ceremony.exchange.getRosterFile());
         assertThatThrownBy(() -> RosterSetup.createRoster(ceremony.exchange, 8, null))
                 .hasMessageContaining("7 valid announcements");
-        ceremony.exchange.writeRoster(new Roster(new Roster.Definition(ProtocolRules.NEWEST_VERSION, 
+        ceremony.exchange.writeRoster(new Roster(new Roster.Definition(
+                ProtocolRules.NEWEST_VERSION,
                 1,
                 ceremony.roster.getDefinition().parameters(),
                 ceremony.roster.getDefinition().announcements())));

@@ -8,7 +8,6 @@ import static org.nauset.protocol.control.SampleChange.createKey;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,12 +58,13 @@ class ProposalReviewTest {
         Proposal proposal = new ProposalBuilder(EPOCH.committee(), 0)
                 .removeMember(5)
                 .setAbsentMembers(List.of(6))
+                .setProtocolVersion(3)
                 .build();
         ProposalReview review = new ProposalReview(
                 epochs, new ApprovalFile(EPOCH.clusterId(), new StartRecord(proposal, Signatures.NONE), List.of()));
-        assertThatCode(() -> review.checkReleases(Set.of(5, 6))).doesNotThrowAnyException();
-        assertThatThrownBy(() -> review.checkReleases(Set.of(4, 5, 6)))
-                .hasMessageStartingWith("the validators of [member-4] run release 0.1.0");
+        assertThatCode(() -> review.checkVersions(Map.of(5, 2, 6, 2))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> review.checkVersions(Map.of(4, 2, 5, 2, 6, 2)))
+                .hasMessageStartingWith("the validators of [member-4] lack protocol_version=3");
     }
 
     @Test

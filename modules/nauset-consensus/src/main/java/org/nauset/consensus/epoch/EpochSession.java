@@ -12,7 +12,6 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerStatus;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CorePorts;
@@ -29,7 +28,6 @@ import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
-import org.nauset.protocol.version.ProtocolRules;
 
 /** One epoch's core and its {@link ChangeDriver}. The results of their tasks are dropped once the session has stopped. */
 final class EpochSession implements TaskRunner {
@@ -221,9 +219,10 @@ final class EpochSession implements TaskRunner {
 
     /** True for a member whose release lacks the epoch's rules. It would build other blocks, so it must count as stopped. */
     boolean isOutdated(int memberIndex) {
-        // Release 0.1.0 enters no later epoch, and its version is also that of a peer that has not connected yet.
-        return epoch.committee().protocolVersion() >= ProtocolRules.TAG_VERSION
-                && context.ports().network().getPeerVersion(memberIndex) == PeerVersion.V2
+        return context.ports()
+                        .network()
+                        .getPeerVersion(memberIndex)
+                        .lacksRules(epoch.committee().getRules())
                 && findPeerIndex(memberIndex) >= 0;
     }
 

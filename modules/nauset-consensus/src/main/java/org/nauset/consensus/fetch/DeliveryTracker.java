@@ -2,7 +2,6 @@ package org.nauset.consensus.fetch;
 
 import java.util.Arrays;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.Ping;
 import org.nauset.consensus.message.Pong;
 
@@ -12,8 +11,6 @@ import org.nauset.consensus.message.Pong;
  */
 public final class DeliveryTracker {
     private static final long PING_INTERVAL_MILLIS = 200;
-    /** A V1 peer answers no ping, so a message is assumed to reach it within this time. */
-    private static final long V1_TRANSIT_MILLIS = 750;
 
     private final CoreContext context;
     private final long[] settledMillis;
@@ -28,9 +25,7 @@ public final class DeliveryTracker {
 
     /** Each live message that was sent to peer before the returned time has been handled there, or is lost. */
     public long getSettledMillis(int peer) {
-        return context.ports().network().getPeerVersion(peer).supportsType(PeerMessage.Type.PING)
-                ? settledMillis[peer]
-                : Math.max(settledMillis[peer], context.getNowMillis() - V1_TRANSIT_MILLIS);
+        return settledMillis[peer];
     }
 
     /** Advances {@link #getSettledMillis} to now, one round trip later. Call it until that has happened. */

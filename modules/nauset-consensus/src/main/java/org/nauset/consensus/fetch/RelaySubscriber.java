@@ -9,7 +9,6 @@ import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.unit.UnitHeader;
@@ -98,11 +97,7 @@ final class RelaySubscriber {
         // If most creators are late, this validator itself lags, and further copies would only add load.
         if (lateCreators.isEmpty()
                 || lateCreators.cardinality() > scores.length / 2
-                || lateCreators.get(header.creator())
-                || !context.ports()
-                        .network()
-                        .getPeerVersion(header.creator())
-                        .supportsType(PeerMessage.Type.RELAY_SUBSCRIPTION)) {
+                || lateCreators.get(header.creator())) {
             return;
         }
         lateCreators.stream()

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.PendingUnit;
-import org.nauset.consensus.message.PeerVersion;
 
 /**
  * After a fork, every peer's unit lacks a parent list and a variant. A few lists suffice to prove the fork, and the peers
@@ -42,11 +41,7 @@ public final class ForkFetchPolicy {
 
     public void handleMuting(int forker) {
         long[] deadlinesMillis = new long[context.getValidatorCount()];
-        Arrays.setAll(
-                deadlinesMillis,
-                peer -> context.ports().network().getPeerVersion(peer).compareTo(PeerVersion.V1) <= 0
-                        ? Long.MIN_VALUE
-                        : context.getNowMillis() + PUSH_TIMEOUT_MILLIS);
+        Arrays.fill(deadlinesMillis, context.getNowMillis() + PUSH_TIMEOUT_MILLIS);
         pushDeadlinesMillis.put(forker, deadlinesMillis);
     }
 

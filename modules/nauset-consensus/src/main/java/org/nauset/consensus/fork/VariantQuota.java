@@ -9,13 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.PendingUnit;
-import org.nauset.consensus.message.PeerMessage;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.UnitReference;
-import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * Permits a few units of a muted creator without a certificate, so that a fork normally needs no alert. The quota is open
@@ -41,23 +38,9 @@ final class VariantQuota {
         this.forks = forks;
     }
 
-    /**
-     * Call once, when the forker is muted. Its pending units, at most one per round, stay permitted. Nothing opens while a peer
-     * may run 0.1.0, which admits no unit without a certificate and signs no alert with two variants of a unit.
-     */
+    /** Call once, when the forker is muted. Its pending units, at most one per round, stay permitted. */
     public void openQuota(ForkProof proof, long highestRound, List<PendingUnit> pendingUnits) {
         int forker = proof.getForker();
-        boolean hasOldPeer = context.cluster().getCommittee().protocolVersion() == ProtocolRules.FIRST_VERSION
-                && IntStream.range(0, context.getValidatorCount())
-                        .anyMatch(peer -> peer != context.getOwnIndex()
-                                && !forks.isMuted(peer)
-                                && !context.ports()
-                                        .network()
-                                        .getPeerVersion(peer)
-                                        .supportsType(PeerMessage.Type.VARIANT_ALERT));
-        if (hasOldPeer) {
-            return;
-        }
         // A lagging validator must also accept the variants of the rounds that its peers have reached.
         long reachedRound = pendingUnits.stream()
                 .map(PendingUnit::getReference)

@@ -58,23 +58,23 @@ public sealed interface PeerMessage
         BLOCK_REPLY(BlockReply::read, true),
         SNAPSHOT_REQUEST(SnapshotRequest::read, true),
         SNAPSHOT_REPLY(SnapshotReply::read, true),
-        PING(Ping::read, false, PeerVersion.V2),
-        PONG(Pong::read, false, PeerVersion.V2),
-        RELAY_SUBSCRIPTION(RelaySubscription::read, false, PeerVersion.V2),
-        STORED_HEIGHTS(StoredHeights::read, false, PeerVersion.V2),
-        EPOCH_PROOF_REQUEST(EpochProofRequest::read, false, PeerVersion.V2),
-        EPOCH_PROOF_REPLY(EpochProofReply::read, false, PeerVersion.V2),
-        RESHARING(ResharingMessage::read, true, PeerVersion.V2),
-        /** The bodies of ALERT and ALERT_CERTIFICATE, for an alert with two variants of a unit, which 0.1.0 rejects. */
-        VARIANT_ALERT(Alert::read, false, PeerVersion.V2),
-        VARIANT_ALERT_CERTIFICATE(AlertCertificate::read, false, PeerVersion.V2),
-        SIGNER_QUERY(SignerQuery::read, false, PeerVersion.V3),
-        SIGNER_REPORT(SignerReport::read, false, PeerVersion.V3),
-        /** The body of RESHARING, with the kind RECORD, which peer version 2 rejects. */
-        RESHARING_RECORD(ResharingMessage::read, true, PeerVersion.V3),
+        PING(Ping::read, false),
+        PONG(Pong::read, false),
+        RELAY_SUBSCRIPTION(RelaySubscription::read, false),
+        STORED_HEIGHTS(StoredHeights::read, false),
+        EPOCH_PROOF_REQUEST(EpochProofRequest::read, false),
+        EPOCH_PROOF_REPLY(EpochProofReply::read, false),
+        RESHARING(ResharingMessage::read, true),
+        /** The bodies of ALERT and ALERT_CERTIFICATE, for an alert with two variants of a unit. */
+        VARIANT_ALERT(Alert::read, false),
+        VARIANT_ALERT_CERTIFICATE(AlertCertificate::read, false),
+        SIGNER_QUERY(SignerQuery::read, false),
+        SIGNER_REPORT(SignerReport::read, false),
+        /** The body of RESHARING, with the kind RECORD. */
+        RESHARING_RECORD(ResharingMessage::read, true),
         /** The bodies of RECOVERY_REQUEST and RECOVERY_REPLY, followed by a {@link SigningClaim} or a request's extension. */
-        CLAIM_REQUEST(RecoveryRequest::readWithClaim, false, PeerVersion.V3),
-        CLAIM_REPLY(RecoveryReply::readWithClaim, false, PeerVersion.V3);
+        CLAIM_REQUEST(RecoveryRequest::readWithClaim, false),
+        CLAIM_REPLY(RecoveryReply::readWithClaim, false);
 
         private static final Type[] BY_CODE = values();
 
@@ -83,7 +83,7 @@ public sealed interface PeerMessage
         private final PeerVersion firstVersion;
 
         Type(Function<ByteReader, PeerMessage> bodyReader, boolean isBulk) {
-            this(bodyReader, isBulk, PeerVersion.V1);
+            this(bodyReader, isBulk, PeerVersion.OLDEST);
         }
 
         Type(Function<ByteReader, PeerMessage> bodyReader, boolean isBulk, PeerVersion firstVersion) {

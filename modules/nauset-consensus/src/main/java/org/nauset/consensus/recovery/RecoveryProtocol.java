@@ -153,7 +153,7 @@ public final class RecoveryProtocol {
                                     request.nonce(),
                                     newestHeaders.get(context.getOwnIndex()),
                                     newestHeaders.get(peer),
-                                    claims.findClaimForPeer(peer, peer)));
+                                    claims.findHighestClaim(peer)));
         }
     }
 
@@ -173,7 +173,7 @@ public final class RecoveryProtocol {
     public void handlePeerConnected(int peer) {
         if (state != State.PERMITTED && context.getNowMillis() >= passStartMillis && !replies.containsKey(peer)) {
             RecoveryRequest request =
-                    claims.createRequest(peer, nonce, previousFence >= 0, passLifetime.getExtensionMillis());
+                    claims.createRequest(nonce, previousFence >= 0, passLifetime.getExtensionMillis());
             context.ports().network().send(peer, request);
         }
     }

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
 import org.nauset.protocol.encoding.ByteReader;
@@ -56,18 +55,14 @@ final class SigningClaims {
         return true;
     }
 
-    /** Omits the own claim and the extension if the connection to peer cannot carry them. */
-    RecoveryRequest createRequest(int peer, long nonce, boolean isClaiming, int extensionMillis) {
-        return supportsClaims(peer)
-                ? new RecoveryRequest(
-                        nonce, isClaiming ? highestClaims.get(context.getOwnIndex()) : null, extensionMillis)
-                : new RecoveryRequest(nonce);
+    RecoveryRequest createRequest(long nonce, boolean isClaiming, int extensionMillis) {
+        return new RecoveryRequest(
+                nonce, isClaiming ? highestClaims.get(context.getOwnIndex()) : null, extensionMillis);
     }
 
-    /** Returns the highest claim of creator, or null if there is none or the connection to peer cannot carry it. */
     @Nullable
-    SigningClaim findClaimForPeer(int creator, int peer) {
-        return supportsClaims(peer) ? highestClaims.get(creator) : null;
+    SigningClaim findHighestClaim(int creator) {
+        return highestClaims.get(creator);
     }
 
     /** Returns the claim of another process with the own keys, if it is above this directory's. */
@@ -99,9 +94,5 @@ final class SigningClaims {
         claim.write(writer);
         context.ports().store().putSafetyRecord(RECORD_KEY, writer.toBytes());
         return claim.round();
-    }
-
-    private boolean supportsClaims(int peer) {
-        return context.ports().network().getPeerVersion(peer).supportsType(PeerMessage.Type.CLAIM_REQUEST);
     }
 }

@@ -40,7 +40,7 @@ final class Backfill {
         LongRanges absentHeights = LongRanges.EMPTY;
 
         long absenceExpiryMillis = Long.MIN_VALUE;
-        /** Each denial changes the end from which it is asked, because a peer of version 1 does not report its gaps. */
+        /** Each denial changes the end from which it is asked, because its report may omit a gap. */
         boolean isOrderReversed;
 
         boolean hasDenied;

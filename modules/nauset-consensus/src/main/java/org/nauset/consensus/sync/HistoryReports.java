@@ -11,7 +11,7 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.StoredHeights;
 
-/** Exchanges the stored heights with the peers. A peer of version 1 reports none. */
+/** Exchanges the stored heights with the peers. */
 public final class HistoryReports {
     static final long REPORT_INTERVAL_MILLIS = 1000;
 

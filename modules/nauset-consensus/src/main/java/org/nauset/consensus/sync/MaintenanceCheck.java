@@ -11,7 +11,6 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.PeerStatus;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.SignerQuery;
 import org.nauset.consensus.message.SignerReport;
 import org.nauset.consensus.port.BlockArchive;
@@ -59,7 +58,7 @@ public final class MaintenanceCheck {
         this.graph = graph;
         this.peerHeights = peerHeights;
         this.reports = reports;
-        signers = new SignerReports(context, graph);
+        signers = new SignerReports(context);
         this.isFaulty = isFaulty;
         newestRounds = new long[context.getValidatorCount()];
         signingUntilMillis = new long[context.getValidatorCount()];
@@ -195,13 +194,8 @@ public final class MaintenanceCheck {
         if (scarceHeights.isEmpty()) {
             return null;
         }
-        List<Integer> unreportedPeers = listPeers(
-                peer -> connectedPeers.get(peer) && context.ports().network().getPeerVersion(peer) == PeerVersion.V1);
         return "fewer than " + copyCount + " peers report blockCount=" + scarceHeights.countValues()
-                + " of this log, from height=" + scarceHeights.getFirst() + " to " + scarceHeights.getLast()
-                + (unreportedPeers.isEmpty()
-                        ? ""
-                        : ". Peers " + unreportedPeers + " send no report, as in release 0.1.0");
+                + " of this log, from height=" + scarceHeights.getFirst() + " to " + scarceHeights.getLast();
     }
 
     private BitSet selectPeers(IntPredicate filter) {

@@ -9,9 +9,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.dag.AdmittedUnit;
-import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.SignerQuery;
 import org.nauset.consensus.message.SignerReport;
 import org.nauset.protocol.encoding.ByteReader;
@@ -27,14 +24,12 @@ final class SignerReports {
     private static final long REPORT_TIMEOUT_MILLIS = 3000;
 
     private final CoreContext context;
-    private final UnitGraph graph;
     private final Map<Integer, SignerReport> reportsByPeer = new HashMap<>();
     private @Nullable Long ownSignedMillis;
     private long nextQueryMillis = Long.MIN_VALUE;
 
-    SignerReports(CoreContext context, UnitGraph graph) {
+    SignerReports(CoreContext context) {
         this.context = context;
-        this.graph = graph;
     }
 
     void handleOwnUnit() {
@@ -64,13 +59,7 @@ final class SignerReports {
         }
     }
 
-    /** A peer below peer version 3 sends no report, so the wall clocks date its newest unit. */
     boolean hasSignedWithin(int peer, long timeoutMillis) {
-        if (!isReporting(peer)) {
-            AdmittedUnit newest = graph.findFirstUnit(graph.getNewestRound(peer), peer);
-            return newest != null
-                    && newest.getClockMillis() > context.ports().clock().getWallMillis() - timeoutMillis;
-        }
         SignerReport report = reportsByPeer.get(peer);
         return report != null
                 && report.millisSinceSigning() < timeoutMillis - (context.getNowMillis() - report.queryMillis());
@@ -84,7 +73,7 @@ final class SignerReports {
         Map<Integer, BitSet> unconnectedPeers = new TreeMap<>();
         peers.stream().forEach(peer -> unconnectedPeers.put(peer, new BitSet()));
         unconnectedPeers.forEach((peer, unconnected) -> {
-            SignerReport report = isReporting(peer) ? reportsByPeer.get(peer) : null;
+            SignerReport report = reportsByPeer.get(peer);
             peers.stream()
                     .filter(other -> other != peer
                             && report != null
@@ -105,9 +94,5 @@ final class SignerReports {
             unconnectedPeers.values().forEach(unconnected -> unconnected.clear(omitted));
         }
         return selected;
-    }
-
-    private boolean isReporting(int peer) {
-        return context.ports().network().getPeerVersion(peer).supportsType(PeerMessage.Type.SIGNER_REPORT);
     }
 }

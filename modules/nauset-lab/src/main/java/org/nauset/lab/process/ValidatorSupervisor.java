@@ -108,8 +108,7 @@ public final class ValidatorSupervisor implements AutoCloseable {
 
     /** Returns whether the validator is free of faults, and has neither retired nor entered the scenario's last epoch. */
     public boolean isBeforeLastEpoch() {
-        int lastEpoch =
-                membership.reconfigurations().size();
+        int lastEpoch = membership.reconfigurations().size();
         return isFaultFree()
                 && findCurrentSample()
                         .filter(sample -> sample.phase().equals("retired")

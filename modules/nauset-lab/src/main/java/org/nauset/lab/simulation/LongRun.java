@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import org.nauset.consensus.message.PeerMessage;
@@ -13,6 +12,7 @@ import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.StoreSettings;
 import picocli.CommandLine.Option;
 
@@ -37,7 +37,8 @@ final class LongRun {
     void measureGrowth(long seed, int validatorCount, PrintWriter output) {
         SimulationContext context = SimulationContext.create(seed, null);
         ClusterKeys keys = ClusterKeys.dealCluster(
-                SignatureSuite.FAST, ProtocolRules.NEWEST_VERSION,
+                SignatureSuite.FAST,
+                ProtocolRules.NEWEST_VERSION,
                 ProtocolParameters.createDefaults(validatorCount),
                 validatorCount,
                 4,

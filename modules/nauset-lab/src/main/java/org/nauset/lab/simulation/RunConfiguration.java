@@ -8,10 +8,12 @@ import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What one seed draws for the whole cluster. Each probability applies to every validator by itself. */
 record RunConfiguration(
         SignatureSuite suite,
+        int firstProtocolVersion,
         int validatorCount,
         int changeCount,
         int spareCount,
@@ -23,7 +25,6 @@ record RunConfiguration(
         long laneCapacityBytes,
         double retentionProbability,
         double archiveProbability,
-        double oldVersionProbability,
         boolean hasAdversarialParents) {
 
     /** A run with the production cryptography costs as much as dozens of others. */
@@ -44,6 +45,7 @@ record RunConfiguration(
         ProtocolParameters parameters = drawParameters(validatorCount, changeCount > 0, random);
         return new RunConfiguration(
                 isNative ? SignatureSuite.NATIVE : SignatureSuite.FAST,
+                ProtocolRules.NEWEST_VERSION - (changeCount > 0 && random.drawBoolean(0.5) ? 1 : 0),
                 validatorCount,
                 changeCount,
                 changeCount > 0 ? random.drawOneOf(0, 1, 3) : 0,
@@ -56,8 +58,6 @@ record RunConfiguration(
                 4L * parameters.maxUnitBytes() + random.drawOneOf(8 << 10, 128 << 10, 16 << 20),
                 random.drawElement(List.of(0.0, 0.0, 0.0, 0.7, 1.0)),
                 random.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
-                // Release 0.1.0 stops at the first control record.
-                changeCount > 0 ? 0 : random.drawElement(List.of(0.0, 0.0, 0.0, 0.5)),
                 random.drawBoolean(0.3));
     }
 

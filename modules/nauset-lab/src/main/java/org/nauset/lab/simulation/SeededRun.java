@@ -1,10 +1,8 @@
 package org.nauset.lab.simulation;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.simulation.cluster.AdversarialParents;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
@@ -56,12 +54,6 @@ final class SeededRun {
         context.coverage()
                 .incrementCount("runs_with_" + configuration.suite().name().toLowerCase(Locale.ROOT) + "_signatures");
         SimulatedCluster cluster = createCluster(configuration, context);
-        for (int index = 0; index < configuration.validatorCount(); index++) {
-            if (context.random().drawBoolean(configuration.oldVersionProbability())) {
-                context.recordEvent("version_1_peers", index);
-                cluster.getNetwork().setPeerVersion(index, PeerVersion.V1);
-            }
-        }
         if (options.hasFaults()) {
             FaultSchedule.scheduleFaults(cluster, configuration.faultPeriodMicros());
         }
@@ -86,7 +78,8 @@ final class SeededRun {
         SeededRandom random = context.random();
         int validatorCount = configuration.validatorCount();
         ClusterKeys keys = ClusterKeys.dealCluster(
-                configuration.suite(), ProtocolRules.NEWEST_VERSION,
+                configuration.suite(),
+                configuration.firstProtocolVersion(),
                 configuration.parameters(),
                 validatorCount,
                 configuration.gatewayCount(),

@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.StoreSettings;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
@@ -107,7 +107,8 @@ final class TimedRun {
         SimulationContext context = SimulationContext.create(seed, null);
         CostMeter meter = new CostMeter();
         ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
-                SignatureSuite.FAST, ProtocolRules.NEWEST_VERSION,
+                SignatureSuite.FAST,
+                ProtocolRules.NEWEST_VERSION,
                 createParameters(validatorCount),
                 validatorCount,
                 validatorCount,

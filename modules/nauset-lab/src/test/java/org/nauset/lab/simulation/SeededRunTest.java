@@ -49,7 +49,6 @@ class SeededRunTest {
                         "archive_wipes",
                         "archive_outages",
                         "read_errors",
-                        "version_1_peers",
                         "power_losses",
                         "marked_rollbacks",
                         "requeued_envelopes",

@@ -1,6 +1,5 @@
 package org.nauset.protocol.file;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * The JSON form of a {@link Genesis}. Every failure is a {@link ConfigException}.
@@ -25,14 +25,16 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  */
 public final class GenesisFile {
     /** What a file of format 1, which lacks these fields, means. */
-    public static final Map<String, Integer> FORMAT_1_DEFAULTS = Map.of("protocol_version", ProtocolRules.FIRST_VERSION);
+    public static final Map<String, Integer> FORMAT_1_DEFAULTS =
+            Map.of("protocol_version", ProtocolRules.FIRST_VERSION);
     /** About 450,000 initial clients at 150 bytes each. */
     private static final int MAX_FILE_SIZE_BYTES = 64 << 20;
 
     private GenesisFile() {}
 
     record GenesisDocument(
-            int formatVersion, int protocolVersion,
+            int formatVersion,
+            int protocolVersion,
             long timestampMillis,
             boolean hasDealerKeys,
             ProtocolParameters parameters,
@@ -43,9 +45,14 @@ public final class GenesisFile {
 
     public static Genesis read(Path file) {
         return JsonDocuments.readFile(file, MAX_FILE_SIZE_BYTES, GenesisDocument.class, FORMAT_1_DEFAULTS, document -> {
-            MalformedException.checkRange("protocol_version", document.protocolVersion(), ProtocolRules.FIRST_VERSION, ProtocolRules.NEWEST_VERSION);
+            MalformedException.checkRange(
+                    "protocol_version",
+                    document.protocolVersion(),
+                    ProtocolRules.FIRST_VERSION,
+                    ProtocolRules.NEWEST_VERSION);
             Genesis genesis = new Genesis(
-                    document.protocolVersion(), document.timestampMillis(),
+                    document.protocolVersion(),
+                    document.timestampMillis(),
                     document.hasDealerKeys(),
                     document.parameters(),
                     document.members(),
@@ -53,7 +60,8 @@ public final class GenesisFile {
                     document.checkpointPublicKey(),
                     document.initialClients());
             if (document.formatVersion() != genesis.getFormatVersion()) {
-                throw new IllegalArgumentException("format_version=%s; expected %s for protocol_version=%s".formatted(document.formatVersion(), genesis.getFormatVersion(), genesis.protocolVersion()));
+                throw new IllegalArgumentException("format_version=%s; expected %s for protocol_version=%s"
+                        .formatted(document.formatVersion(), genesis.getFormatVersion(), genesis.protocolVersion()));
             }
             checkStructure(genesis);
             return genesis;
@@ -68,7 +76,8 @@ public final class GenesisFile {
             throw new ConfigException(file, String.valueOf(e.getMessage()), e);
         }
         GenesisDocument document = new GenesisDocument(
-genesis.getFormatVersion(), genesis.protocolVersion(),
+                genesis.getFormatVersion(),
+                genesis.protocolVersion(),
                 genesis.timestampMillis(),
                 genesis.hasDealerKeys(),
                 genesis.parameters(),

@@ -1,7 +1,5 @@
 package org.nauset.protocol.file;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -15,6 +13,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -25,6 +24,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -66,7 +66,9 @@ public final class JsonDocuments {
     /** @param defaults by name, the values of the top-level fields that the documents of earlier releases lack */
     public static <T> T parseDocument(String json, Class<T> type, Map<String, Integer> defaults) {
         try {
-            T document = defaults.isEmpty() ? MAPPER.readValue(json, type) : MAPPER.treeToValue(parseTree(json, defaults), type);
+            T document = defaults.isEmpty()
+                    ? MAPPER.readValue(json, type)
+                    : MAPPER.treeToValue(parseTree(json, defaults), type);
             if (document == null) {
                 throw new IllegalArgumentException("the JSON value is null; expected an object");
             }
@@ -96,7 +98,8 @@ public final class JsonDocuments {
     }
 
     /** @param defaults as in {@link #parseDocument(String, Class, Map)} */
-    public static <T, R> R readFile(Path file, int maxSizeBytes, Class<T> type, Map<String, Integer> defaults, Function<T, R> converter) {
+    public static <T, R> R readFile(
+            Path file, int maxSizeBytes, Class<T> type, Map<String, Integer> defaults, Function<T, R> converter) {
         String json = TextFiles.readText(file, maxSizeBytes);
         try {
             return converter.apply(parseDocument(json, type, defaults));

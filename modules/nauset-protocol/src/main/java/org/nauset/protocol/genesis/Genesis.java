@@ -43,14 +43,36 @@ public record Genesis(
     }
 
     /** A cluster that starts in the newest protocol version. */
-    public Genesis(long timestampMillis, boolean hasDealerKeys, ProtocolParameters parameters, List<GenesisMember> members,
-            Bytes beaconPublicKey, Bytes checkpointPublicKey, List<ClientIdentity> initialClients) {
-        this(ProtocolRules.NEWEST_VERSION, timestampMillis, hasDealerKeys, parameters, members, beaconPublicKey, checkpointPublicKey, initialClients);
+    public Genesis(
+            long timestampMillis,
+            boolean hasDealerKeys,
+            ProtocolParameters parameters,
+            List<GenesisMember> members,
+            Bytes beaconPublicKey,
+            Bytes checkpointPublicKey,
+            List<ClientIdentity> initialClients) {
+        this(
+                ProtocolRules.NEWEST_VERSION,
+                timestampMillis,
+                hasDealerKeys,
+                parameters,
+                members,
+                beaconPublicKey,
+                checkpointPublicKey,
+                initialClients);
     }
 
     /** The result defines another cluster. */
     public Genesis withProtocolVersion(int version) {
-        return new Genesis(version, timestampMillis, hasDealerKeys, parameters, members, beaconPublicKey, checkpointPublicKey, initialClients);
+        return new Genesis(
+                version,
+                timestampMillis,
+                hasDealerKeys,
+                parameters,
+                members,
+                beaconPublicKey,
+                checkpointPublicKey,
+                initialClients);
     }
 
     /** Format 1 has no protocol version, and means version 1. Each genesis has exactly one format, and so one ID. */
@@ -111,8 +133,7 @@ public record Genesis(
         if (getFormatVersion() > 1) {
             writer.writeUnsignedShort(protocolVersion);
         }
-        writer.writeLong(timestampMillis)
-                .writeBoolean(hasDealerKeys);
+        writer.writeLong(timestampMillis).writeBoolean(hasDealerKeys);
         parameters.write(writer);
         writer.writeList(members, GenesisMember::write)
                 .writeBytes(beaconPublicKey)

@@ -1,6 +1,5 @@
 package org.nauset.protocol.control;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +17,15 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** A cluster of 7 with its secrets, and the signed records of a change. */
 public final class SampleChange {
     public static final KeyDecoder DECODER = new NativeKeyDecoder();
     /** It starts in the first protocol version, so that a change can activate any other. */
-    public static final DealtCluster CLUSTER = DealtCluster.dealLocalCluster(7, 0, new Random(1)).withProtocolVersion(ProtocolRules.FIRST_VERSION);
+    public static final DealtCluster CLUSTER =
+            DealtCluster.dealLocalCluster(7, 0, new Random(1)).withProtocolVersion(ProtocolRules.FIRST_VERSION);
+
     public static final Epoch EPOCH = Epoch.createFirst(CLUSTER.genesis());
 
     private SampleChange() {}

@@ -1,23 +1,23 @@
 package org.nauset.protocol.file;
 
-import org.nauset.protocol.encoding.Digest;
-import java.util.HashSet;
-import java.util.Set;
-import org.nauset.protocol.version.ProtocolRules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.version.ProtocolRules;
 
 class GenesisFileTest {
     private final Genesis genesis =
@@ -43,7 +43,8 @@ class GenesisFileTest {
         Set<Digest> clusterIds = new HashSet<>();
         for (int version = 1; version <= ProtocolRules.NEWEST_VERSION; version++) {
             GenesisFile.write(file, genesis.withProtocolVersion(version));
-            assertThat(GenesisFile.read(file).createCommittee().protocolVersion()).isEqualTo(version);
+            assertThat(GenesisFile.read(file).createCommittee().protocolVersion())
+                    .isEqualTo(version);
             clusterIds.add(GenesisFile.read(file).computeSigningContext().clusterId());
         }
         assertThat(clusterIds).hasSize(ProtocolRules.NEWEST_VERSION);

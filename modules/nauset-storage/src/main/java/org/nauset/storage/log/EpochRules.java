@@ -1,8 +1,8 @@
 package org.nauset.storage.log;
 
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.version.ProtocolRules;
 

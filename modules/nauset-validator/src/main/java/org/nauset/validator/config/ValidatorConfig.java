@@ -1,15 +1,15 @@
 package org.nauset.validator.config;
 
-import org.nauset.protocol.file.EpochProofFile;
-import org.nauset.protocol.epoch.EpochProof;
 import java.nio.file.Files;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.HighLoadTuning;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
@@ -67,7 +67,9 @@ public record ValidatorConfig(
         CredentialFiles credentialFiles = CredentialFiles.read(config, storage.dataDirectory());
         Path epochFile = config.getPath("epoch_file", "epochs.json");
         // Only the default file may be missing.
-        List<EpochProof> importedProofs = config.hasKey("epoch_file") || Files.exists(epochFile) ? EpochProofFile.read(epochFile, genesis).getProofs() : List.of();
+        List<EpochProof> importedProofs = config.hasKey("epoch_file") || Files.exists(epochFile)
+                ? EpochProofFile.read(epochFile, genesis).getProofs()
+                : List.of();
         config.rejectUnknownKeys();
         return new ValidatorConfig(
                 genesis,

@@ -52,6 +52,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** The state of a connection that a link has adopted. */
     private record Session(PeerLink link, FrameWriter writer) {}
 
+    private static final String NO_COMMON_VERSION =
+            "no common peer version; every validator must run release 0.3.0 or later";
+
     private final ConnectionContext context;
     /** Null if the peer dialed. */
     private final @Nullable PeerLink dialingLink;
@@ -189,7 +192,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
         if (dialingLink != null && event instanceof SslHandshakeCompletionEvent result && result.isSuccess()) {
             int peerIndex = getAuthenticatedIndex();
-            if (peerIndex == dialingLink.peerIndex) {
+            if (getPeerVersion() == PeerVersion.NOT_CONNECTED) {
+                reportViolation(NO_COMMON_VERSION);
+            } else if (peerIndex == dialingLink.peerIndex) {
                 writeHello(dialingLink.lane);
                 restartHandshakeTimer();
             } else {
@@ -251,6 +256,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private void handleHello(Hello hello) {
         PeerLink link =
                 dialingLink != null ? dialingLink : context.links().findLink(getAuthenticatedIndex(), hello.lane());
+        if (link != null && getPeerVersion() == PeerVersion.NOT_CONNECTED) {
+            link.logViolation(NO_COMMON_VERSION);
+            closeConnection(NO_COMMON_VERSION);
+            return;
+        }
         if (link == null || link.lane != hello.lane() || !link.adoptConnection(this, getCertificate())) {
             Bytes refusalFrame = link == null ? null : link.refusalFrame;
             if (refusalFrame != null && dialingLink == null) {

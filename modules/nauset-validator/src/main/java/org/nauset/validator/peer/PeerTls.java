@@ -46,12 +46,12 @@ final class PeerTls {
         return handler;
     }
 
-    /** ALPN negotiates the version, because release 0.1.0 rejects a longer Hello. That release offers no protocol. */
+    /** Returns NOT_CONNECTED if ALPN has found no version that both ends implement. */
     static PeerVersion getNegotiatedVersion(SslHandler handler) {
         return VERSIONS_NEWEST_FIRST.stream()
                 .filter(version -> formatProtocolName(version).equals(handler.applicationProtocol()))
                 .findFirst()
-                .orElse(PeerVersion.V1);
+                .orElse(PeerVersion.NOT_CONNECTED);
     }
 
     private static String formatProtocolName(PeerVersion version) {

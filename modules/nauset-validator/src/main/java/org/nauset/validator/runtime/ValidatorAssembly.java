@@ -21,7 +21,6 @@ import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.resharing.EpochSecrets;
-import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
@@ -37,7 +36,6 @@ import org.nauset.validator.api.ApiLimits;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.api.EntryOwners;
-import org.nauset.validator.api.EpochService;
 import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.FileSigningWitness;
 import org.nauset.validator.config.StorageConfig;
@@ -234,12 +232,7 @@ final class ValidatorAssembly {
     private EpochRunner createRunner(RunnerPorts ports) {
         try {
             epochRunner = new EpochRunner(
-                    config.genesis(),
-                    schemes,
-                    this::createCoreSettings,
-                    secrets,
-                    config.importedProofs(),
-                    ports);
+                    config.genesis(), schemes, this::createCoreSettings, secrets, config.importedProofs(), ports);
         } catch (MalformedException exception) {
             throw new ConfigException(
                     config.credentials().epochKeyDirectory(), String.valueOf(exception.getMessage()), exception);
@@ -256,7 +249,6 @@ final class ValidatorAssembly {
                         .withTuning(config.tuning())
                         .withHighLoad(config.highLoad()));
     }
-
 
     /** This is no error, because an operator may set the address of a member before the change that adds it. */
     private void warnOfUnusedAddresses(Committee committee) {

@@ -1,6 +1,7 @@
 package org.nauset.validator.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.validator.runtime.TestSupport.findFreeAddress;
 import static org.nauset.validator.runtime.TestSupport.waitUntil;
 
@@ -13,12 +14,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
@@ -83,19 +84,29 @@ class PeerTransportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({",V1", "nauset-peer/v1,V1", "nauset-peer/v99 nauset-peer/v2 nauset-peer/v1,V2"})
+    @CsvSource({"nauset-peer/v3 nauset-peer/v2 nauset-peer/v1,V3", "nauset-peer/v99 nauset-peer/v4 nauset-peer/v3,V4"})
     void selectsNewestVersionThatDialerOffers(String offeredProtocols, PeerVersion expectedVersion) throws Exception {
         Node node = cluster.startNode(0);
         SSLSocket socket = cluster.openSocket(1, cluster.addresses.get(0));
-        if (offeredProtocols != null) {
-            SSLParameters parameters = socket.getSSLParameters();
-            parameters.setApplicationProtocols(offeredProtocols.split(" ", -1));
-            socket.setSSLParameters(parameters);
-        }
+        TransportCluster.offerProtocols(socket, offeredProtocols.split(" ", -1));
         cluster.exchangeHello(socket, Lane.LIVE);
 
         assertThat(node.transport.isConnected(1)).isTrue();
         assertThat(node.transport.getPeerVersion(1)).isEqualTo(expectedVersion);
+    }
+
+    /** Release 0.1.0 offers no protocol. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "nauset-peer/v2 nauset-peer/v1"})
+    void refusesADialerWithoutACommonVersion(String offeredProtocols) throws Exception {
+        Node node = cluster.startNode(0);
+        SSLSocket socket = TransportCluster.offerProtocols(
+                cluster.openSocket(1, cluster.addresses.get(0)),
+                offeredProtocols.isEmpty() ? new String[0] : offeredProtocols.split(" ", -1));
+
+        assertThatThrownBy(() -> cluster.exchangeHello(socket, Lane.LIVE))
+                .isInstanceOfAny(AssertionError.class, IOException.class);
+        assertThat(node.transport.getPeerVersion(1)).isEqualTo(PeerVersion.NOT_CONNECTED);
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +222,13 @@ final class TransportCluster implements AutoCloseable {
         SSLSocket socket = (SSLSocket) sslContext.getSocketFactory().createSocket(address.host(), address.port());
         resources.add(socket);
         socket.setSoTimeout(60_000);
+        return offerProtocols(socket, "nauset-peer/v4");
+    }
+
+    static SSLSocket offerProtocols(SSLSocket socket, String... protocols) {
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setApplicationProtocols(protocols);
+        socket.setSSLParameters(parameters);
         return socket;
     }
 

@@ -18,7 +18,11 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 /** The verified members and parameters of one ceremony. A member's index is its position in the roster. */
 public final class Roster {
     /** The content of roster.json. Its author is not trusted: members compare its digest. */
-    public record Definition(int protocolVersion, long timestampMillis, ProtocolParameters parameters, List<SignedDocument> announcements) {}
+    public record Definition(
+            int protocolVersion,
+            long timestampMillis,
+            ProtocolParameters parameters,
+            List<SignedDocument> announcements) {}
 
     private final Definition definition;
     private final List<String> names;
@@ -126,7 +130,8 @@ public final class Roster {
                         checkpointShareKeys.apply(index)))
                 .toList();
         return new Genesis(
-                definition.protocolVersion(), definition.timestampMillis(),
+                definition.protocolVersion(),
+                definition.timestampMillis(),
                 false,
                 definition.parameters(),
                 members,

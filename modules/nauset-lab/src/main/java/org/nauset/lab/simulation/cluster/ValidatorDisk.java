@@ -234,7 +234,7 @@ public final class ValidatorDisk {
     }
 
     /** Closing the store writes and syncs on the calling thread, so no executor needs to run. */
-    private void runOperatorCommand(Consumer<ValidatorStore> command) {
+    public void runOperatorCommand(Consumer<ValidatorStore> command) {
         StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {
             throw new InvariantViolation("no_exception", "an operator command threw " + failure, failure);
         });

@@ -33,7 +33,8 @@ public record ClusterKeys(
 
     /** Gateway g belongs to member g mod validatorCount. */
     public static ClusterKeys dealCluster(
-            SignatureSuite suite, int protocolVersion,
+            SignatureSuite suite,
+            int protocolVersion,
             ProtocolParameters parameters,
             int validatorCount,
             int gatewayCount,
@@ -71,7 +72,8 @@ public record ClusterKeys(
                     index % validatorCount,
                     Bytes.wrap(gatewayKeys.getLast().getPublicKey())));
         }
-        Genesis genesis = new Genesis(protocolVersion, 
+        Genesis genesis = new Genesis(
+                protocolVersion,
                 GENESIS_TIMESTAMP_MILLIS,
                 true,
                 parameters,

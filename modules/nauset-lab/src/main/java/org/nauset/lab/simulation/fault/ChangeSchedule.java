@@ -36,6 +36,7 @@ public final class ChangeSchedule {
     private final FaultPeriod period;
     private final SimulatedConsortium consortium;
     private final ChangeChecker changes;
+    private final RollingUpgrade upgrade;
     private final int lastEpoch;
 
     /** The records that the members have approved in the current state. */
@@ -57,6 +58,7 @@ public final class ChangeSchedule {
         random = context.random();
         period = new FaultPeriod(cluster, periodMicros);
         consortium = cluster.getConsortium();
+        upgrade = RollingUpgrade.scheduleUpgrades(cluster, periodMicros);
         changes = cluster.getLedger().getChanges();
     }
 
@@ -136,10 +138,16 @@ public final class ChangeSchedule {
     /** Returns null if the drawn change breaks a rule, such as the minimum number of members. */
     private @Nullable Proposal drawProposal() {
         Committee current = changes.getCommittee();
-        if (current.protocolVersion() < ProtocolRules.NEWEST_VERSION && random.drawBoolean(0.3)) {
+        boolean activatesVersion = current.protocolVersion() < ProtocolRules.NEWEST_VERSION && random.drawBoolean(0.7);
+        if (activatesVersion) {
+            upgrade.upgradeAllValidators();
+        }
+        if (activatesVersion && random.drawBoolean(0.7)) {
             return Proposal.createActivation(current, changes.getChange().counter(), ProtocolRules.NEWEST_VERSION);
         }
-        ProposalBuilder builder = consortium.createProposal();
+        ProposalBuilder builder = consortium
+                .createProposal()
+                .setProtocolVersion(activatesVersion ? ProtocolRules.NEWEST_VERSION : current.protocolVersion());
         IntStream.range(
                         current.nextMemberIndex(),
                         random.nextInt(

@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation.crypto;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,6 +31,7 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Change drivers on a simulated network. One shared state stands in for ordering. */
 final class ResharingCluster {
@@ -118,7 +118,12 @@ final class ResharingCluster {
         random = new SeededRandom(seed);
         schemes = suite.createSchemes();
         keys = ClusterKeys.dealCluster(
-                suite, ProtocolRules.NEWEST_VERSION, ProtocolParameters.createDefaults(validatorCount), validatorCount, 0, random);
+                suite,
+                ProtocolRules.NEWEST_VERSION - 1,
+                ProtocolParameters.createDefaults(validatorCount),
+                validatorCount,
+                0,
+                random);
         epoch = Epoch.createFirst(keys.getGenesis());
         for (int index = 0; index < validatorCount; index++) {
             nodes.add(new Node(

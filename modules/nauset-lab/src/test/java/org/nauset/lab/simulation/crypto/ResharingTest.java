@@ -184,8 +184,9 @@ class ResharingTest {
         cluster.startChange(cluster.createProposal());
         assertEpochStarts(1);
         getNode(3).isStopped = true;
-        cluster.approveRecord(
-                new StartRecord(Proposal.createActivation(cluster.epoch.committee(), 0, 2), Signatures.NONE));
+        cluster.approveRecord(new StartRecord(
+                Proposal.createActivation(cluster.epoch.committee(), 0, ProtocolRules.NEWEST_VERSION),
+                Signatures.NONE));
         assertEpochStarts(2);
         getNode(3).isStopped = false;
         cluster.runForMillis(100);
@@ -213,7 +214,7 @@ class ResharingTest {
         IntConsumer approver = versionIncrement -> driver.addApprovals(cluster.signApproval(
                 new StartRecord(
                         cluster.createProposal()
-                                .setProtocolVersion(1 + versionIncrement)
+                                .setProtocolVersion(ProtocolRules.NEWEST_VERSION + versionIncrement)
                                 .build(),
                         Signatures.NONE),
                 3));

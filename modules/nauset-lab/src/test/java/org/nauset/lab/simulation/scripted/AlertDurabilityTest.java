@@ -3,6 +3,7 @@ package org.nauset.lab.simulation.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -22,7 +23,6 @@ import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerStatus;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
@@ -43,7 +43,7 @@ import org.nauset.validator.submission.SubmissionQueue;
 class AlertDurabilityTest {
     @Test
     void syncThatReleasesAnAlertCoversTheForkProof() {
-        ScriptedCluster cluster = createMixedCluster(script -> script.byzantineIndexes = List.of(3));
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> script.byzantineIndexes = List.of(3));
         List<String> calls = new ArrayList<>();
         try (TestStore fixture = openStore(cluster)) {
             ConsensusCore core = startCore(cluster, cluster.getProcess(0), fixture, calls::add);
@@ -57,7 +57,7 @@ class AlertDurabilityTest {
 
     @Test
     void stepReturnsTheDeadlineOfAPostponedAlert() {
-        ScriptedCluster cluster = createMixedCluster(script -> {
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
         });
@@ -86,7 +86,7 @@ class AlertDurabilityTest {
 
     @Test
     void oneAlertCoversTheForkersOfAnIntervalAndSurvivesARestartBeforeIt() {
-        ScriptedCluster cluster = createMixedCluster(script -> {
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> {
             script.validatorCount = 13;
             script.byzantineIndexes = List.of(7, 8, 9, 10);
         });
@@ -138,7 +138,7 @@ class AlertDurabilityTest {
 
     @Test
     void uncertifiedAlertIsRepeatedUnchangedAfterARestartUntilItsUnitsAreBelowTheFloor() {
-        ScriptedCluster cluster = createMixedCluster(script -> {
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
             script.gcDepth = 10;
@@ -176,7 +176,7 @@ class AlertDurabilityTest {
 
     @Test
     void unitWithAForgedCertificateIsNotAdmitted() {
-        ScriptedCluster cluster = createMixedCluster(script -> {
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
         });
@@ -200,7 +200,7 @@ class AlertDurabilityTest {
 
     @Test
     void secondAlertOfAWipedValidatorIsCertified() {
-        ScriptedCluster cluster = createMixedCluster(script -> {
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(6);
         });
@@ -253,7 +253,7 @@ class AlertDurabilityTest {
 
     @Test
     void validatorSignsThreeAlertsPerSenderAndForkerAcrossRestarts() {
-        ScriptedCluster cluster = createMixedCluster(script -> {
+        ScriptedCluster cluster = createClusterWithoutQuotas(script -> {
             script.validatorCount = 7;
             script.byzantineIndexes = List.of(5, 6);
         });
@@ -283,11 +283,23 @@ class AlertDurabilityTest {
         assertThat(shares).hasSize(3);
     }
 
-    /** With a peer of release 0.1.0, each muting causes an alert at once. */
-    private static ScriptedCluster createMixedCluster(Consumer<ClusterScript> customizer) {
+    /** A validator whose recovery is unconfirmed opens no quota, so each muting causes an alert at once. */
+    private static ScriptedCluster createClusterWithoutQuotas(Consumer<ClusterScript> customizer) {
         ScriptedCluster cluster = new ScriptedCluster(customizer);
-        cluster.simulation.getNetwork().setPeerVersion(1, PeerVersion.V1);
+        List<Integer> indexes = cluster.listRunningIndexes();
+        indexes.forEach(cluster::stopValidator);
+        indexes.forEach(index ->
+                cluster.getValidator(index).getDisk().runOperatorCommand(AlertDurabilityTest::raiseRecoveryFence));
+        indexes.forEach(cluster::startValidator);
+        cluster.waitForIdenticalBlocks(3);
         return cluster;
+    }
+
+    /** The fence is the last field of the signing record. */
+    private static void raiseRecoveryFence(ValidatorStore store) {
+        byte[] record = store.getSafetyRecords().get(SigningState.RECORD_KEY).toByteArray();
+        ByteBuffer.wrap(record).putLong(record.length - Long.BYTES, 1_000_000);
+        store.putSafetyRecord(SigningState.RECORD_KEY, Bytes.wrap(record));
     }
 
     private static TestStore openStore(ScriptedCluster cluster) {
@@ -298,6 +310,7 @@ class AlertDurabilityTest {
     private static ConsensusCore startCore(
             ScriptedCluster cluster, Clock clock, TestStore fixture, Consumer<String> callObserver) {
         SigningState.initializeStore(fixture.getStore());
+        raiseRecoveryFence(fixture.getStore());
         ValidatorStore store = Reflection.newProxy(ValidatorStore.class, (_, method, arguments) -> {
             switch (method.getName()) {
                 case "putSafetyRecord" ->

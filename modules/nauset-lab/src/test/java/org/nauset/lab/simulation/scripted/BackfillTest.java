@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerStatus;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.lab.simulation.disk.SimulatedDisk;
 import org.nauset.storage.StoreSettings;
@@ -69,12 +67,10 @@ class BackfillTest {
         assertThat(listBackfillHeights(height)).allMatch(requestedHeight -> requestedHeight > 300);
     }
 
-    @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NOT_CONNECTED")
-    void backfillEndsWithWhatThePeersRetain(PeerVersion version) {
+    @Test
+    void backfillEndsWithWhatThePeersRetain() {
         ScriptedCluster cluster =
                 createCluster(UnaryOperator.identity(), settings -> settings.withRetention(16 * SEGMENT_BYTES, null));
-        cluster.simulation.getNetwork().setPeerVersion(0, version);
         cluster.waitForHeight(400);
 
         cluster.replaceDisk(0);

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
@@ -19,7 +18,6 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitPayload;
-import org.nauset.protocol.version.ProtocolRules;
 
 /** Wrong clocks and stalls. */
 class BlockTimeTest {
@@ -340,7 +338,9 @@ class BlockTimeTest {
         submitAfterARestartBesideAStoppedValidator(10_000, -5000);
 
         assertThat(waitForReceiptMillis()).isBetween(submissionMillis.getFirst() - 5000 - 1000, getTrueMillis());
-        assertThat(cluster.waitForIdenticalBlocks(1)).extracting(block -> block.getHeader().timestampMillis()).isSorted();
+        assertThat(cluster.waitForIdenticalBlocks(1))
+                .extracting(block -> block.getHeader().timestampMillis())
+                .isSorted();
     }
 
     /** Two clocks are ahead and one is correct, so no majority is wrong. */
@@ -615,16 +615,15 @@ class BlockTimeTest {
         List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(12);
         assertThat(ScriptedCluster.listEntries(blocks)).hasSize(4).anyMatch(entry -> !entry.isExpiry());
         for (CertifiedBlock block : blocks) {
-            assertThat(block.entries()).allMatch(entry -> entry.isExpiry() == (block.getHeader().timestampMillis() > deadlineMillis));
+            assertThat(block.entries())
+                    .allMatch(entry -> entry.isExpiry() == (block.getHeader().timestampMillis() > deadlineMillis));
         }
     }
-
 
     private void startCluster(int validatorCount) {
         cluster = new ScriptedCluster(script -> script.validatorCount = validatorCount);
         cluster.waitForHeight(10);
     }
-
 
     private void submitWithDeadlinesAndWait() {
         for (int index = 0; index < 4; index++) {

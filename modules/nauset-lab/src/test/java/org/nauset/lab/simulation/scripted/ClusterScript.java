@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation.scripted;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -10,6 +9,7 @@ import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.lab.simulation.network.DelayModel;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.StoreSettings;
 
 /** The settings of a {@link ScriptedCluster}. A test overwrites the defaults that matter to it. */

@@ -118,7 +118,9 @@ class ConflictingChainTest {
         if (isOwnChainLonger) {
             certifyPayment(otherCluster, "pay B");
         }
-        long lastHeight = new ScriptedChanges(otherCluster).changeCommittee(proposal -> proposal).startHeight();
+        long lastHeight = new ScriptedChanges(otherCluster)
+                .changeCommittee(proposal -> proposal)
+                .startHeight();
         if (isOwnChainLonger) {
             cluster.waitForHeight(lastHeight + 1);
         } else {

@@ -374,7 +374,10 @@ class EpochBoundaryTest {
 
     @Test
     void validatorStartsFromASnapshotOfAnEpochThatItCouldNotRecord() {
-        startCluster(script -> { script.startInPreviousVersion(); script.snapshotInterval = 10; });
+        startCluster(script -> {
+            script.startInPreviousVersion();
+            script.snapshotInterval = 10;
+        });
         cluster.stopValidator(3);
         changes.activateNewestVersion();
         cluster.waitForHeight(cluster.getStatus(0).certifiedHeight() + 400);

@@ -39,6 +39,7 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** What each kind of change achieves. */
 class EpochChangeTest {
@@ -170,7 +171,7 @@ class EpochChangeTest {
         cluster.stopValidator(0);
 
         changes.waitForVoters(1, 2, 3);
-        assertThat(epoch.committee().protocolVersion()).isEqualTo(2);
+        assertThat(epoch.committee().protocolVersion()).isEqualTo(ProtocolRules.NEWEST_VERSION);
         assertThat(epoch.keys()).isEqualTo(cluster.keys.getGenesis().createEpochKeys());
     }
 

@@ -275,7 +275,10 @@ class EpochFailureTest {
     /** The validator signs in epoch 1, loses its whole machine, and recovers among peers that are still in epoch 0. */
     @Test
     void validatorThatRecoveredAboveTheBoundaryRecoversAgainInTheNextEpoch() {
-        startCluster(script -> { script.startInPreviousVersion(); script.gcDepth = 1000; });
+        startCluster(script -> {
+            script.startInPreviousVersion();
+            script.gcDepth = 1000;
+        });
         List<ControlRecord> sentRecords = observeRecords();
         cluster.dropDeliveries(delivery -> sentRecords.stream().anyMatch(ReadyRecord.class::isInstance)
                 && (delivery.recipient() != 3 || changes.chain.getCommittee().epoch() == 1)

@@ -1,16 +1,18 @@
 package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
@@ -20,7 +22,6 @@ import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.ChangeState;
-import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.version.ProtocolRules;
 
 /** What /maintenancez and /readyz learn from the core. */
@@ -120,10 +121,10 @@ class MaintenanceTest {
     }
 
     @Test
-    void peersOfVersion1PermitARestartButVouchForNoBlock() {
+    void peersWhoseReportsAreLostPermitARestartButVouchForNoBlock() {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.dropDeliveries(delivery -> delivery.sender() >= 2 && delivery.message() instanceof StoredHeights);
         for (int peer : List.of(2, 3)) {
-            cluster.simulation.getNetwork().setPeerVersion(peer, PeerVersion.V1);
             cluster.runFor(100);
             cluster.simulation.getNetwork().resetConnection(0, peer);
         }
@@ -131,8 +132,7 @@ class MaintenanceTest {
         cluster.runFor(5000);
 
         assertThat(getMaintenance(cluster, 0).restartObstacle()).isNull();
-        assertThat(getMaintenance(cluster, 0).wipeObstacle())
-                .contains("fewer than 2 peers", "from height=1 ", "Peers [2, 3]");
+        assertThat(getMaintenance(cluster, 0).wipeObstacle()).contains("fewer than 2 peers", "from height=1 ");
     }
 
     @Test
@@ -150,10 +150,9 @@ class MaintenanceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false,V3", "true,V3", "false,V2", "true,V2"})
-    void unitThatArrivesLateIsNoRecentSignature(boolean isFrozen, PeerVersion peerVersion) {
+    @ValueSource(booleans = {false, true})
+    void unitThatArrivesLateIsNoRecentSignature(boolean isFrozen) {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
-        cluster.simulation.getNetwork().setPeerVersion(1, peerVersion);
         cluster.simulation.getNetwork().resetConnection(0, 1);
         cluster.waitUntil("three signers", () -> getMaintenance(cluster, 0).restartObstacle() == null);
         if (isFrozen) {
@@ -282,11 +281,11 @@ class MaintenanceTest {
 
     @Test
     void peerWhoseReleaseLacksTheEpochsVersionCountsAsStopped() {
-        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        assumeTrue(PeerVersion.OLDEST.lacksRules(ProtocolRules.NEWEST));
+        ScriptedCluster cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
         ScriptedChanges changes = new ScriptedChanges(cluster);
-        cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.V2);
-        changes.completeChange(changes.consortium.approveProposal(
-                Proposal.createActivation(changes.chain.getCommittee(), 0, ProtocolRules.TAG_VERSION)));
+        cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.OLDEST);
+        changes.activateNewestVersion();
         changes.waitForVoters(0, 1, 2);
         cluster.runFor(5000);
 
@@ -294,7 +293,7 @@ class MaintenanceTest {
         assertThat(cluster.getStatus(0).newestRounds().get(3))
                 .isLessThanOrEqualTo(changes.chain.getEpochs().getNewest().startHeight());
         cluster.stopValidator(3);
-        cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.V3);
+        cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.NEWEST);
         cluster.startValidator(3);
         cluster.waitUntil(
                 "the upgraded signer", () -> getMaintenance(cluster, 0).restartObstacle() == null);

@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation.scripted;
 
-import org.nauset.protocol.version.ProtocolRules;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -14,6 +13,7 @@ import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Changes the committee of a {@link ScriptedCluster}. */
 final class ScriptedChanges {
@@ -40,7 +40,6 @@ final class ScriptedChanges {
     Epoch changeCommittee(UnaryOperator<ProposalBuilder> change) {
         return completeChange(submitProposal(change));
     }
-
 
     Epoch activateNewestVersion() {
         return completeChange(consortium.approveProposal(Proposal.createActivation(

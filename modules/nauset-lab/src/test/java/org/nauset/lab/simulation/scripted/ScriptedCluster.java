@@ -1,6 +1,5 @@
 package org.nauset.lab.simulation.scripted;
 
-import org.nauset.protocol.version.ProtocolRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -69,7 +68,12 @@ final class ScriptedCluster {
         customizer.accept(script);
         context = SimulationContext.create(script.seed, null);
         keys = ClusterKeys.dealCluster(
-                script.suite, script.protocolVersion, script.createParameters(), script.validatorCount, script.gatewayCount, context.random());
+                script.suite,
+                script.protocolVersion,
+                script.createParameters(),
+                script.validatorCount,
+                script.gatewayCount,
+                context.random());
         roundLimits = new long[script.validatorCount + script.spareCount];
         limitRounds(Long.MAX_VALUE);
         // Equal intervals make the round rate independent of the load.

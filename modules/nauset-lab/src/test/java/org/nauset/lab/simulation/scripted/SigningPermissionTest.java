@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
@@ -74,14 +73,6 @@ class SigningPermissionTest {
     /** The other instance may sign at any moment, and this one would not see its unit in time. */
     @Test
     void firstInstanceDoesNotSignAfterAnotherHasFinishedItsRecovery() {
-        assertFirstInstanceWaitsAfterARecovery();
-    }
-
-    @Test
-    @ExpectedToFail("peers of version 2 keep no claim (journal/bug-claims-beside-earlier-release.md)")
-    void firstInstanceDoesNotSignAfterAnotherHasRecoveredBesideAnEarlierRelease() {
-        List.of(0, 1, 2).forEach(index -> cluster.simulation.getNetwork().setPeerVersion(index, PeerVersion.V2));
-
         assertFirstInstanceWaitsAfterARecovery();
     }
 

@@ -11,8 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.genesis.Genesis;
@@ -151,11 +149,9 @@ class SlowLinkTest {
         assertThat(cluster.getReportedHeight()).isGreaterThan(stalledHeight + 8);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void lostUnitIsRepeatedWhenEveryQuorumNeedsIt(PeerVersion version) {
+    @Test
+    void lostUnitIsRepeatedWhenEveryQuorumNeedsIt() {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
-        cluster.simulation.getNetwork().setPeerVersion(1, version);
         cluster.stopValidator(3);
         cluster.dropDeliveries(delivery -> delivery.sender() == 1 && delivery.message() instanceof UnitMessage);
         cluster.runFor(3000);

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.FetchRequest;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -61,8 +60,7 @@ class UnitRelayTest {
 
     @Test
     void validatorWhosePeersCannotRelayFetchesEveryWithheldUnit() {
-        cluster.simulation.getNetwork().setPeerVersion(0, PeerVersion.V1);
-        cluster.dropDeliveries(UnitRelayTest::isWithheld);
+        cluster.dropDeliveries(delivery -> isWithheld(delivery) || delivery.message() instanceof RelaySubscription);
 
         cluster.waitForIdenticalBlocks(60);
 

@@ -11,14 +11,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerStatus;
-import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -49,17 +46,15 @@ class VariantQuotaTest {
         });
     }
 
-    @ParameterizedTest
-    @CsvSource({"V2, 0", "V1, 9"})
-    void oneVariantPerValidatorNeedsAlertsOnlyBesideAnOldPeer(PeerVersion version, int expectedAlertCount) {
-        cluster.simulation.getNetwork().setPeerVersion(1, version);
+    @Test
+    void oneVariantPerValidatorNeedsNoAlert() {
         List<UnitMessage> variants = signVariants(HONEST_COUNT);
         IntStream.range(0, HONEST_COUNT).forEach(index -> forker.network.send(index, variants.get(index)));
         cluster.runFor(100);
         cluster.resumeRounds();
 
         assertOrdered(variants);
-        assertThat(alerts).hasSize(expectedAlertCount).noneMatch(Alert::hasVariants);
+        assertThat(alerts).isEmpty();
     }
 
     @Test

@@ -1,0 +1,167 @@
+package org.nauset.gateway.internal.migration;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.port.EarlierRecords;
+import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.gateway.internal.port.JournalState;
+import org.nauset.gateway.internal.store.CachedTable;
+import org.nauset.gateway.internal.store.OutcomeTable;
+import org.nauset.gateway.internal.store.StoredRow;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
+
+/**
+ * Attributes the entries from before protocol version 4 to keys: by the old journal's outcomes, by the sequence numbers of its
+ * pending rows, and by tags. For one thread.
+ */
+public final class EarlierEntries implements EarlierRecords {
+    /** A block's time can precede its finality by a whole outage. */
+    private static final Duration MAX_OUTAGE = Duration.ofDays(7);
+
+    private final Digest gatewayId;
+    private final MigrationState state;
+    private final CachedTable openSequences;
+    private final Orphans orphans;
+    private final UnattributedEntries unattributedEntries;
+    private final @Nullable OldOutcomes oldOutcomes;
+
+    /** @param oldOutcomes null if the journal cannot have had an earlier format */
+    public EarlierEntries(
+            Digest gatewayId,
+            VerifiedHistory history,
+            MigrationState state,
+            OutcomeTable outcomes,
+            CachedTable openSequences,
+            @Nullable OldOutcomes oldOutcomes) {
+        this.gatewayId = gatewayId;
+        this.state = state;
+        this.openSequences = openSequences;
+        this.oldOutcomes = oldOutcomes;
+        orphans = new Orphans(outcomes, state, gatewayId);
+        unattributedEntries = new UnattributedEntries(state, history);
+    }
+
+    /** Returns false if the old outcomes have changed since the conversion. They are then no longer used. */
+    public boolean loadOldOutcomes() throws JournalException {
+        if (oldOutcomes == null
+                || state.oldOutcomeTotals == null
+                || oldOutcomes.loadIndex().equals(state.oldOutcomeTotals)) {
+            return true;
+        }
+        state.oldOutcomeTotals = null;
+        oldOutcomes.releaseIndex();
+        return false;
+    }
+
+    @Override
+    public OptionalLong recordReceipt(Receipt receipt, long nowMillis) {
+        EntryLeaf leaf = receipt.leaf();
+        long blockMillis = receipt.checkpoint().header().timestampMillis();
+        List<Digest> tagDigests = updateOpenTags(leaf);
+        StoredRow bindingRow = openSequences.removeRow(RowKeys.computeBindingKey(leaf.sequence()));
+        KeyBinding binding = bindingRow == null ? null : ByteReader.decode(bindingRow.content(), KeyBinding::read);
+        boolean isForeign = true;
+        if (binding != null && binding.matchesReceipt(receipt, tagDigests, gatewayId)) {
+            isForeign = false;
+            orphans.addBoundReceipt(receipt, binding, Math.max(nowMillis, blockMillis));
+        } else if (binding == null && Tags.isUntaggedCancellation(leaf)) {
+            isForeign = !state.isInOwnFence(leaf.sequence());
+        } else {
+            orphans.addReceipt(receipt, tagDigests, Math.max(nowMillis, blockMillis));
+        }
+        return unattributedEntries.recordReceipt(receipt, isForeign, !tagDigests.isEmpty())
+                ? OptionalLong.of(Math.max(blockMillis, Math.min(nowMillis, blockMillis + MAX_OUTAGE.toMillis())))
+                : OptionalLong.empty();
+    }
+
+    @Override
+    public Map<String, Match> findMatches(List<Query> queries, long nowMillis) throws JournalException {
+        Map<String, Match> matches = new HashMap<>(orphans.findMatches(queries));
+        if (oldOutcomes != null && state.oldOutcomeTotals != null) {
+            oldOutcomes.findOutcomes(queries.stream().map(Query::key).toList()).forEach((key, outcome) -> {
+                if (outcome.receipt() != null || !(matches.get(key) instanceof Decided)) {
+                    matches.put(key, outcome);
+                }
+            });
+        }
+        return matches;
+    }
+
+    /** The orphans are rows of the outcome table, and expire there. */
+    public void removeExpiredOutcomes(long endMillis, int maxCount) throws JournalException {
+        if (state.orphanEndMillis < endMillis) {
+            state.orphanEndMillis = 0;
+        }
+        if (oldOutcomes == null) {
+            return;
+        }
+        if (state.oldOutcomeTotals != null && state.oldOutcomeEndMillis < endMillis) {
+            state.oldOutcomeTotals = null;
+            state.isRemovingOldOutcomes = true;
+            oldOutcomes.releaseIndex();
+        }
+        state.isRemovingOldOutcomes = state.isRemovingOldOutcomes && oldOutcomes.removeRows(Math.max(1, maxCount)) > 0;
+    }
+
+    /** Must precede each commit. */
+    public void writeChanges(JournalState journalState) throws JournalException {
+        if (journalState.sessionNumber() > 0) {
+            // No entry of an earlier format follows a session's start.
+            openSequences.listRows().forEach(row -> openSequences.removeRow(row.key()));
+        }
+        openSequences.writeChanges();
+        orphans.writeChanges();
+    }
+
+    MigrationState getState() {
+        return state;
+    }
+
+    void addBinding(KeyBinding binding) {
+        openSequences.putRow(
+                RowKeys.computeBindingKey(binding.sequence()),
+                binding.sequence(),
+                binding.write(new ByteWriter()).toBytes());
+    }
+
+    /** Gets the old journal's orphans by ascending sequence number, also those that a key has claimed. */
+    void importOrphans(List<Receipt> receipts, long decidedMillis) throws JournalException {
+        receipts.forEach(receipt -> orphans.addReceipt(receipt, updateOpenTags(receipt.leaf()), decidedMillis));
+        orphans.writeChanges();
+    }
+
+    /** Stores the entry if it is a key's tag. Removes the tags that name its number, and returns the digests of the earlier ones. */
+    private List<Digest> updateOpenTags(EntryLeaf leaf) {
+        List<Digest> tagDigests = new ArrayList<>();
+        for (Tags.Kind kind : Tags.KEY_KINDS) {
+            StoredRow row = openSequences.removeRow(RowKeys.computeOpenTagKey(leaf.sequence(), kind));
+            if (row != null) {
+                ByteReader reader = new ByteReader(row.content());
+                if (reader.readLong() < leaf.ordinal()) {
+                    tagDigests.add(reader.readDigest());
+                }
+            }
+        }
+        Tags.Kind kind = Tags.findKind(leaf);
+        if (kind != null && kind.keyOffset > 0) {
+            long keySequence = leaf.sequence() + kind.keyOffset;
+            openSequences.putRow(
+                    RowKeys.computeOpenTagKey(keySequence, kind),
+                    keySequence,
+                    new ByteWriter()
+                            .writeLong(leaf.ordinal())
+                            .writeDigest(leaf.payloadDigest())
+                            .toBytes());
+        }
+        return tagDigests;
+    }
+}

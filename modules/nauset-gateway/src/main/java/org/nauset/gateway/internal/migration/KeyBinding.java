@@ -1,0 +1,70 @@
+package org.nauset.gateway.internal.migration;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.store.StoredValues;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+
+/**
+ * A key to which an old journal gave a sequence number, and whose receipt it lacks.
+ *
+ * @param openTagOffset how far the key's tag is below sequence; 0 if the journal had its receipt, or without a tag
+ * @param isCancelledWithoutTag whether the journal may have signed an untagged cancellation of it
+ */
+record KeyBinding(
+        String key,
+        long sequence,
+        Digest payloadDigest,
+        @Nullable Instant deadline,
+        int openTagOffset,
+        boolean isCancelledWithoutTag) {
+    static KeyBinding read(ByteReader reader) {
+        return new KeyBinding(
+                StoredValues.readIdempotencyKey(reader),
+                reader.readLong(),
+                reader.readDigest(),
+                StoredValues.decodeDeadline(reader.readLong()),
+                reader.readInt(),
+                reader.readBoolean());
+    }
+
+    ByteWriter write(ByteWriter writer) {
+        return writer.writeString(key)
+                .writeLong(sequence)
+                .writeDigest(payloadDigest)
+                .writeLong(StoredValues.encodeDeadline(deadline))
+                .writeInt(openTagOffset)
+                .writeBoolean(isCancelledWithoutTag);
+    }
+
+    /**
+     * Whether the entry that has taken the binding's number is its key's.
+     *
+     * @param tagDigests those of the tags that the journal lacked, and that named this number before the entry
+     */
+    boolean matchesReceipt(Receipt receipt, List<Digest> tagDigests, Digest gatewayId) {
+        // No instance signed a key's entry before its tag was final.
+        if ((openTagOffset > 0 || !tagDigests.isEmpty())
+                && Tags.KEY_KINDS.stream()
+                        .noneMatch(kind -> tagDigests.contains(Tags.computeTagDigest(kind, gatewayId, key)))) {
+            return false;
+        }
+        EntryLeaf leaf = receipt.leaf();
+        if (leaf.isExpiry()) {
+            return deadline != null && receipt.checkpoint().header().timestampMillis() > deadline.toEpochMilli();
+        }
+        if (leaf.kind() == EntryKind.INSTRUCTION) {
+            return leaf.payloadDigest().equals(payloadDigest);
+        }
+        // The tag counts also if the journal has lost the request.
+        return Tags.isUntaggedCancellation(leaf)
+                ? isCancelledWithoutTag
+                : leaf.payloadDigest().equals(Tags.computeTagDigest(Tags.Kind.CANCELLATION, gatewayId, key));
+    }
+}

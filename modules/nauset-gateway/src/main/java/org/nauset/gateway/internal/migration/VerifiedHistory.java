@@ -1,0 +1,14 @@
+package org.nauset.gateway.internal.migration;
+
+import org.nauset.protocol.block.Receipt;
+
+/** What the migration needs to know about the cluster's epochs before protocol version 4. No method blocks on the network. */
+public interface VerifiedHistory {
+    /** Whether the block at height was ordered in a protocol version with tags. */
+    boolean hasTags(long height);
+
+    /** Whether the cluster has had tags since it was new, so that no release before 0.3.0 has served on it. */
+    boolean hasStartedWithTags();
+
+    boolean isValidReceipt(Receipt receipt);
+}

@@ -1,0 +1,88 @@
+package org.nauset.gateway.internal.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.protocol.encoding.Bytes;
+
+/** A table that is read once, and from then on only written. For one thread. */
+public final class CachedTable {
+    private final RowStore store;
+    private final IntegrityChecker checker;
+    private final Table table;
+    private final Map<Bytes, StoredRow> rows = new LinkedHashMap<>();
+    /** Whether the store has a row, for each key that has changed since the last {@link #writeChanges}. */
+    private final Map<Bytes, Boolean> isStoredByChangedKey = new LinkedHashMap<>();
+
+    private Totals totals = Totals.EMPTY;
+    private Totals scannedTotals = Totals.EMPTY;
+
+    /** Reads the intact rows. The caller must compare {@link #getTotals} with the committed totals. */
+    public CachedTable(RowStore store, IntegrityChecker checker, Table table) throws JournalException {
+        this.store = store;
+        this.checker = checker;
+        this.table = table;
+        for (StoredRow row : store.readAllRows(table)) {
+            scannedTotals = scannedTotals.addRow(row.checksum());
+            if (checker.isIntact(table, row) && rows.putIfAbsent(row.key(), row) == null) {
+                totals = totals.addRow(row.checksum());
+            }
+        }
+    }
+
+    public Totals getTotals() {
+        return totals;
+    }
+
+    /** Those of the rows that the constructor has read, with the damaged ones. */
+    public Totals getScannedTotals() {
+        return scannedTotals;
+    }
+
+    /** By ascending sort value. */
+    public List<StoredRow> listRows() {
+        return rows.values().stream()
+                .sorted(Comparator.comparingLong(StoredRow::sortValue))
+                .toList();
+    }
+
+    public void putRow(Bytes key, long sortValue, Bytes content) {
+        removeRow(key);
+        StoredRow row = checker.createRow(table, key, sortValue, content);
+        isStoredByChangedKey.putIfAbsent(key, false);
+        rows.put(key, row);
+        totals = totals.addRow(row.checksum());
+    }
+
+    public @Nullable StoredRow removeRow(Bytes key) {
+        StoredRow row = rows.remove(key);
+        if (row != null) {
+            isStoredByChangedKey.putIfAbsent(key, true);
+            totals = totals.removeRow(row.checksum());
+        }
+        return row;
+    }
+
+    /** Must precede each commit. */
+    public void writeChanges() throws JournalException {
+        List<StoredRow> changedRows = new ArrayList<>();
+        List<Bytes> removedKeys = new ArrayList<>();
+        isStoredByChangedKey.forEach((key, isStored) -> {
+            StoredRow row = rows.get(key);
+            if (row != null) {
+                changedRows.add(row);
+            } else if (isStored) {
+                removedKeys.add(key);
+            }
+        });
+        isStoredByChangedKey.clear();
+        if (store.removeRows(table, removedKeys) != removedKeys.size()) {
+            throw checker.recordDamage(store, table, "a row is missing");
+        }
+        store.putRows(table, changedRows);
+    }
+}

@@ -1,0 +1,97 @@
+package org.nauset.gateway.internal.store;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.protocol.encoding.Bytes;
+
+/**
+ * {@link Table#OUTCOMES} with every read checked: a row by its checksum, and the absence of a row by the {@link KeySums}. So damage
+ * is also found if it appears while the instance runs. For one thread.
+ */
+public final class OutcomeTable {
+    private final RowStore store;
+    private final IntegrityChecker checker;
+    private final KeySums keySums;
+
+    /** Reads every key. The caller must compare {@link #getTotals} with the committed totals. */
+    public OutcomeTable(RowStore store, IntegrityChecker checker, long expectedRowCount) throws JournalException {
+        this.store = store;
+        this.checker = checker;
+        keySums = new KeySums(expectedRowCount);
+        store.scanOutcomeKeys(keySums::addKey);
+    }
+
+    /** They cover the keys alone. */
+    public Totals getTotals() {
+        return keySums.getTotals();
+    }
+
+    public StoredRow createRow(Bytes key, long decidedMillis, Bytes content) {
+        return checker.createRow(Table.OUTCOMES, key, decidedMillis, content);
+    }
+
+    /** Returns the rows that exist, by key. */
+    public Map<Bytes, StoredRow> findRows(List<Bytes> keys) throws JournalException {
+        Set<Bytes> presentKeys = selectPresentKeys(keys);
+        Map<Bytes, StoredRow> rows = new LinkedHashMap<>();
+        for (StoredRow row : store.findOutcomeRows(List.copyOf(presentKeys))) {
+            if (!checker.isIntact(Table.OUTCOMES, row)) {
+                throw recordDamage("key_digest=" + row.key().toHex() + " has a wrong checksum");
+            }
+            rows.put(row.key(), row);
+        }
+        if (!rows.keySet().equals(presentKeys)) {
+            throw recordDamage("a key of the index has no row");
+        }
+        return rows;
+    }
+
+    /** Adds each row, or replaces the one with its key. The keys are distinct. */
+    public void putRows(List<StoredRow> rows) throws JournalException {
+        List<Bytes> keys = rows.stream().map(StoredRow::key).toList();
+        Set<Bytes> presentKeys = selectPresentKeys(keys);
+        store.putRows(Table.OUTCOMES, rows);
+        keys.stream().filter(key -> !presentKeys.contains(key)).forEach(keySums::addKey);
+        List<KeySums.Bucket> fullBuckets = keySums.listFullBuckets(rows.size());
+        if (!fullBuckets.isEmpty()) {
+            keySums.splitBuckets(fullBuckets.size(), readBuckets(fullBuckets));
+        }
+    }
+
+    /** Removes at most maxCount rows that were decided before endMillis. */
+    public void removeExpiredRows(long endMillis, int maxCount) throws JournalException {
+        List<Bytes> keys = store.listExpiredKeys(endMillis, maxCount);
+        long expiredCount = findRows(keys).values().stream()
+                .filter(row -> row.sortValue() < endMillis)
+                .count();
+        if (expiredCount != keys.size() || store.removeRows(Table.OUTCOMES, keys) != keys.size()) {
+            throw recordDamage("the index of decided_millis differs from the rows");
+        }
+        keys.forEach(keySums::removeKey);
+    }
+
+    private Set<Bytes> selectPresentKeys(List<Bytes> keys) throws JournalException {
+        Set<Bytes> presentKeys = new LinkedHashSet<>(keys);
+        presentKeys.retainAll(new HashSet<>(
+                readBuckets(keys.stream().map(keySums::findBucket).distinct().toList())));
+        return presentKeys;
+    }
+
+    private List<Bytes> readBuckets(List<KeySums.Bucket> buckets) throws JournalException {
+        List<Bytes> keys = store.listOutcomeKeys(
+                buckets.stream().map(KeySums.Bucket::toRange).toList());
+        if (!keySums.matchesKeys(buckets, keys)) {
+            throw recordDamage("the index of key_digest differs from the rows");
+        }
+        return keys;
+    }
+
+    private JournalException recordDamage(String evidence) throws JournalException {
+        return checker.recordDamage(store, Table.OUTCOMES, evidence);
+    }
+}

@@ -1,0 +1,107 @@
+package org.nauset.gateway.internal.store;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+
+/** A journal in a local file. Every commit is synced. */
+public final class SqliteDatabase implements Database {
+    private static final int CACHE_KIBIBYTES = 64 << 10;
+    /** A quarter of the default, which halves the p99 of a commit (journal/durable-gateway.md). */
+    private static final int CHECKPOINT_PAGE_COUNT = 250;
+
+    private final Path file;
+    private final Connection connection;
+    private @Nullable FileChannel jvmLockChannel;
+    private @Nullable FileChannel lockChannel;
+
+    public SqliteDatabase(Path file) throws SQLException {
+        this.file = file;
+        SQLiteConfig config = new SQLiteConfig();
+        config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+        config.enableFullSync(true);
+        config.setCacheSize(-CACHE_KIBIBYTES);
+        config.setGetGeneratedKeys(false);
+        connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+    }
+
+    @Override
+    public Connection getConnection() {
+        return connection;
+    }
+
+    @Override
+    public boolean isCorruption(SQLException exception) {
+        return exception.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code;
+    }
+
+    @Override
+    public String getDurabilityCondition() {
+        return "TRUE";
+    }
+
+    /** A file has no standby, because nothing could take the lock from a frozen holder. */
+    @Override
+    public boolean tryLock(boolean isForced) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            // Closing any channel of a file ends all of the process's locks on it. So a second instance in this JVM
+            // must fail at another file, whose lock matters only in the JVM's own table.
+            jvmLockChannel = FileChannel.open(
+                    getLockFile(".jvm-lock"),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE);
+            jvmLockChannel.lock(0, Long.MAX_VALUE, /* shared= */ true);
+            lockChannel = FileChannel.open(getLockFile(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (lockChannel.tryLock() == null) {
+                throw new OverlappingFileLockException();
+            }
+            statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_PAGE_COUNT);
+            return true;
+        } catch (OverlappingFileLockException exception) {
+            throw new SQLException("another gateway is using " + file + "; a standby needs PostgreSQL", exception);
+        } catch (IOException exception) {
+            throw new SQLException("cannot lock " + file + ": " + exception, exception);
+        }
+    }
+
+    @Override
+    public void sendHeartbeat() {}
+
+    @Override
+    public void publishHeight(long verifiedHeight) {}
+
+    @Override
+    public OptionalLong readHolderHeight() {
+        return OptionalLong.empty();
+    }
+
+    @Override
+    public String getRowVersionExpression() {
+        return "0";
+    }
+
+    @Override
+    public void close() throws SQLException {
+        try (FileChannel unusedJvmLock = jvmLockChannel;
+                FileChannel unusedLock = lockChannel) {
+            connection.close();
+        } catch (IOException exception) {
+            throw new SQLException("cannot unlock " + file + ": " + exception, exception);
+        }
+    }
+
+    private Path getLockFile(String suffix) throws IOException {
+        return Path.of(file.toRealPath() + suffix);
+    }
+}

@@ -1,0 +1,181 @@
+package org.nauset.gateway.internal.store;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nauset.gateway.internal.store.RowStore.KeyRange;
+import org.nauset.protocol.encoding.Bytes;
+
+/** Runs SQL on one connection with reused prepared statements, which the connection closes. A parameter may be {@link Bytes}. */
+public final class StatementCache {
+    /** Converts the current row. */
+    @FunctionalInterface
+    public interface RowReader<T> {
+        T readRow(ResultSet row) throws SQLException;
+    }
+
+    /** Gets the current row. */
+    @FunctionalInterface
+    public interface RowHandler {
+        void handleRow(ResultSet row) throws SQLException;
+    }
+
+    public static final int MAX_LIST_LENGTH = 256;
+
+    /** Bounds the time between two heartbeats on a slow link. */
+    private static final int MAX_ROUND_TRIP_BYTES = 256 << 10;
+    /** An upper bound of a row's size without its byte arrays. */
+    private static final int ROW_OVERHEAD_BYTES = 64;
+
+    private static final KeyRange EMPTY_RANGE = new KeyRange(Bytes.parseHex("01"), Bytes.parseHex("00"));
+
+    private final Database database;
+    private final Runnable progressHandler;
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private boolean hasUpdates;
+
+    /** @param progressHandler runs whenever the database has answered */
+    public StatementCache(Database database, Runnable progressHandler) {
+        this.database = database;
+        this.progressHandler = progressHandler;
+    }
+
+    /** Damage can make any column null, which is read as empty. */
+    public static Bytes readBytes(ResultSet row, int columnIndex) throws SQLException {
+        byte[] bytes = row.getBytes(columnIndex);
+        return bytes == null ? Bytes.EMPTY : Bytes.wrap(bytes);
+    }
+
+    /** Returns the number of changed rows. */
+    public int updateRows(String sql, Object... parameters) throws SQLException {
+        database.sendHeartbeat();
+        hasUpdates = true;
+        int rowCount = bindParameters(sql, Arrays.asList(parameters)).executeUpdate();
+        progressHandler.run();
+        return rowCount;
+    }
+
+    public <T> List<T> queryRows(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
+        database.sendHeartbeat();
+        List<T> results = new ArrayList<>();
+        try (ResultSet rows = bindParameters(sql, Arrays.asList(parameters)).executeQuery()) {
+            while (rows.next()) {
+                results.add(reader.readRow(rows));
+            }
+        }
+        progressHandler.run();
+        return results;
+    }
+
+    /** Appends "IN (values)" to sql. */
+    public <T, V> List<T> queryRowsIn(String sql, RowReader<T> reader, List<V> values) throws SQLException {
+        List<T> results = new ArrayList<>();
+        for (int start = 0; start < values.size(); start += MAX_LIST_LENGTH) {
+            List<V> page = createPage(values, start, values.get(start));
+            results.addAll(queryRows(sql + " IN (?" + ",?".repeat(page.size() - 1) + ")", reader, page.toArray()));
+        }
+        return results;
+    }
+
+    /** Reads any number of rows in bounded memory and short round trips, and returns that number. It needs a transaction. */
+    public long scanRows(String sql, int maxRowBytes, RowHandler handler) throws SQLException {
+        int fetchCount = Math.max(1, MAX_ROUND_TRIP_BYTES / (ROW_OVERHEAD_BYTES + maxRowBytes));
+        PreparedStatement statement = bindParameters(sql, List.of());
+        statement.setFetchSize(fetchCount);
+        long rowCount = 0;
+        database.sendHeartbeat();
+        try (ResultSet rows = statement.executeQuery()) {
+            while (rows.next()) {
+                handler.handleRow(rows);
+                if (++rowCount % fetchCount == 0) {
+                    progressHandler.run();
+                    database.sendHeartbeat();
+                }
+            }
+        }
+        progressHandler.run();
+        return rowCount;
+    }
+
+    public void commitTransaction() throws SQLException {
+        database.getConnection().commit();
+        hasUpdates = false;
+        progressHandler.run();
+    }
+
+    /** Whether updateRows or updateBatch has run a statement in this transaction. */
+    boolean hasUpdates() {
+        return hasUpdates;
+    }
+
+    /** Runs sql once per value, in few round trips. Returns the number of changed rows, except for an INSERT. */
+    <T> int updateBatch(String sql, Collection<T> values, Function<T, List<?>> toParameters) throws SQLException {
+        int remainingCount = values.size();
+        int batchBytes = 0;
+        int changedCount = 0;
+        for (T value : values) {
+            List<?> parameters = toParameters.apply(value);
+            PreparedStatement statement = bindParameters(sql, parameters);
+            statement.addBatch();
+            hasUpdates = true;
+            batchBytes += ROW_OVERHEAD_BYTES;
+            for (Object parameter : parameters) {
+                batchBytes += parameter instanceof Bytes bytes ? bytes.getLength() : 0;
+            }
+            if (--remainingCount == 0 || batchBytes >= MAX_ROUND_TRIP_BYTES) {
+                database.sendHeartbeat();
+                changedCount += IntStream.of(statement.executeBatch()).sum();
+                progressHandler.run();
+                batchBytes = 0;
+            }
+        }
+        return changedCount;
+    }
+
+    /** Appends "BETWEEN" to sql for each range. A union leaves the planner no choice but one index scan per range. */
+    <T> List<T> queryRowsBetween(String sql, RowReader<T> reader, List<KeyRange> ranges) throws SQLException {
+        List<T> results = new ArrayList<>();
+        for (int start = 0; start < ranges.size(); start += MAX_LIST_LENGTH) {
+            List<KeyRange> page = createPage(ranges, start, EMPTY_RANGE);
+            results.addAll(queryRows(
+                    String.join(" UNION ALL ", Collections.nCopies(page.size(), sql + " BETWEEN ? AND ?")),
+                    reader,
+                    page.stream()
+                            .flatMap(range -> Stream.of(range.firstKey(), range.lastKey()))
+                            .toArray()));
+        }
+        return results;
+    }
+
+    /** Its length is a power of two, which bounds the number of statements. */
+    private static <V> List<V> createPage(List<V> values, int start, V padding) {
+        List<V> page = new ArrayList<>(values.subList(start, Math.min(values.size(), start + MAX_LIST_LENGTH)));
+        while (Integer.bitCount(page.size()) > 1) {
+            page.add(padding);
+        }
+        return page;
+    }
+
+    private PreparedStatement bindParameters(String sql, List<?> parameters) throws SQLException {
+        PreparedStatement statement = statements.get(sql);
+        if (statement == null) {
+            statement = database.getConnection().prepareStatement(sql);
+            statements.put(sql, statement);
+        }
+        for (int index = 0; index < parameters.size(); index++) {
+            Object parameter = parameters.get(index);
+            statement.setObject(index + 1, parameter instanceof Bytes bytes ? bytes.toByteArray() : parameter);
+        }
+        return statement;
+    }
+}

@@ -7,7 +7,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
-import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
@@ -94,8 +93,8 @@ public record ClientConfig(
      * client, or for a key that was enrolled later the stated role, or else defaultRole.
      */
     public Credentials readCredentials(Genesis genesis, CallerRole defaultRole) {
-        SigningKey key = Ed25519Keys.createSigningKey(SecretKeyFile.read(keyFile));
-        Bytes publicKey = Bytes.wrap(key.getPublicKey());
+        byte[] seed = SecretKeyFile.read(keyFile);
+        Bytes publicKey = Bytes.wrap(Ed25519Keys.createSigningKey(seed).getPublicKey());
         CallerRole keyRole = role == null ? defaultRole : role;
         if (memberIndex < genesis.getValidatorCount()
                 && genesis.members().get(memberIndex).memberPublicKey().equals(publicKey)) {
@@ -105,7 +104,7 @@ public record ClientConfig(
         } else if (genesis.initialClients().contains(new ClientIdentity(ClientRole.READER, memberIndex, publicKey))) {
             keyRole = CallerRole.READER;
         }
-        return addRequestSecret(Credentials.create(keyRole, memberIndex, key));
+        return addRequestSecret(Credentials.create(keyRole, memberIndex, seed));
     }
 
     private Credentials addRequestSecret(Credentials credentials) {

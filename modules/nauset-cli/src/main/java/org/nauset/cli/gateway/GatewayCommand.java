@@ -16,6 +16,9 @@ import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.JournalSettings;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.protocol.genesis.Genesis;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,6 +115,23 @@ public final class GatewayCommand {
         }
     }
 
+    @Command(
+            name = "export-secret",
+            description =
+                    "Writes the secret with which the gateway hashes its idempotency keys, for request_secret_file.")
+    void exportSecret(
+            @Mixin ConfigOption configOption,
+            @Option(names = "--output", required = true, paramLabel = "FILE", description = "Created with mode 0600.")
+                    Path outputFile) {
+        ClientConfig config = ClientConfig.read(configOption.getFile());
+        Genesis genesis = GenesisFile.read(config.genesisFile());
+        Credentials credentials = config.readCredentials(genesis, CallerRole.GATEWAY);
+        credentials.checkRole(CallerRole.GATEWAY);
+        SecretKeyFile.write(
+                outputFile,
+                credentials.deriveRequestSecret(genesis.computeSigningContext().clusterId()));
+    }
+
     private static void waitForTermination(CompletableFuture<Void> termination, @Nullable ServerCertificate certificate)
             throws Exception {
         while (certificate != null && !termination.isDone()) {
@@ -132,7 +152,7 @@ public final class GatewayCommand {
         }
     }
 
-    /** A signal during the start waits for that start's fence. */
+    /** A signal during the start waits for its end. */
     private static void drainGateway(CompletableFuture<DurableGateway> opened) {
         long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
         opened.copy()

@@ -1,5 +1,6 @@
 package org.nauset.cli.reconfigure;
 
+import org.nauset.protocol.grpc.ValidatorStatus;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
@@ -93,15 +94,9 @@ public final class ChangeClient implements AutoCloseable {
         }
     }
 
-    /** By member index, the highest protocol version of each validator that answers. Calls none unless version is new. */
-    Map<Integer, Integer> findNewestVersions(ClusterView view, int version) {
-        if (version <= view.getCommittee().protocolVersion()) {
-            return Map.of();
-        }
-        return callValidators(
-                        view.getCommittee(),
-                        memberIndex -> client.getStatus(memberIndex).getNewestProtocolVersion())
-                .values;
+    /** By member index, the status of each validator that answers. */
+    Map<Integer, ValidatorStatus> queryStatuses(ClusterView view) {
+        return callValidators(view.getCommittee(), client::getStatus).values;
     }
 
     /**

@@ -1,5 +1,8 @@
 package org.nauset.cli.reconfigure;
 
+import java.util.Collection;
+import java.util.Optional;
+import org.nauset.protocol.grpc.ValidatorStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,16 @@ final class ProposalReview {
                     "the validators of %s lack protocol_version=%s. Upgrade them, or propose with --absent or --remove"
                             .formatted(names, next.protocolVersion()));
         }
+    }
+
+    /** This is only a warning, so that neither a client nor a lying validator has a veto. */
+    Optional<String> describeOutdatedClients(Collection<ValidatorStatus> statuses) {
+        List<String> names = next.members().stream()
+                .filter(member -> statuses.stream().anyMatch(status -> status.getMembersWithOutdatedClientsList().contains(member.memberIndex())))
+                .map(Member::name)
+                .toList();
+        return names.isEmpty() ? Optional.empty() : Optional.of(
+                "Warning: clients of %s lack protocol_version=%s, and will stop working until they are upgraded. The validators' logs name them.".formatted(names, next.protocolVersion()));
     }
 
     /** One line per difference, then the margins. Call {@link #checkProposal} first. */

@@ -1,5 +1,8 @@
 package org.nauset.cli.reconfigure;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
+import org.nauset.protocol.grpc.ValidatorStatus;
 import static org.nauset.cli.StandardOutput.printLine;
 
 import java.nio.file.Files;
@@ -50,9 +53,11 @@ public final class ReconfigureCommand {
         void reviewProposal(ChangeClient client, ClusterView view, ApprovalFile proposal) {
             ProposalReview review = new ProposalReview(view.epochs(), proposal);
             review.checkProposal(allowsManyAbsent);
-            review.checkVersions(client.findNewestVersions(
-                    view, proposal.record().proposal().committee().protocolVersion()));
+            boolean activatesVersion = proposal.record().proposal().committee().protocolVersion() > view.getCommittee().protocolVersion();
+            Map<Integer, ValidatorStatus> statuses = activatesVersion ? client.queryStatuses(view) : Map.of();
+            review.checkVersions(Maps.transformValues(statuses, ValidatorStatus::getNewestProtocolVersion));
             review.describeProposal().forEach(System.err::println);
+            review.describeOutdatedClients(statuses.values()).ifPresent(System.err::println);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.protocol.api.VersionMetadata;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -95,8 +96,19 @@ final class AccessInterceptor implements ServerInterceptor {
             call.close(ApiErrors.toStatus(refusal.getError()), ApiErrors.toTrailers(refusal.getError()));
             return new ServerCall.Listener<>() {};
         }
+        recordVersion(session.account(), headers);
         return Contexts.interceptCall(
                 Context.current().withValue(CallSession.CONTEXT_KEY, session), call, headers, next);
+    }
+
+    private void recordVersion(Account client, Metadata headers) {
+        OutdatedClients outdatedClients = counters.getOutdatedClients();
+        if (VersionMetadata.isOutdated(headers)) {
+            outdatedClients.recordOutdatedCall(client);
+            CallSession.runAtEndOfCall(() -> outdatedClients.recordEndOfOutdatedCall(client));
+        } else {
+            outdatedClients.recordCurrentCall(client);
+        }
     }
 
     private <RequestT, ResponseT> ServerCall<RequestT, ResponseT> addEpochMetadata(

@@ -202,9 +202,11 @@ final class NausetService extends NausetGrpc.NausetImplBase {
         FairExecutor executor = feed.getNewestBlock() == null
                 ? executors.getArchiveExecutor()
                 : CallSession.getCurrent().connection().getCallExecutor();
+        OutdatedClients outdatedClients = CallSession.getCurrent().counters().getOutdatedClients();
         runQuery(executor, observer, () -> {
             ServiceStatus status = context.getStatus();
             ValidatorStatus.Builder message = status.toMessage()
+                    .addAllMembersWithOutdatedClients(outdatedClients.listMemberIndexes())
                     .setValidatorIndex(context.validatorIndex())
                     .setClusterId(ApiMessages.toByteString(
                             context.signingContext().clusterId().toBytes()))

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import com.google.common.base.Ticker;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,6 +13,11 @@ public final class TrafficCounters {
     private final Map<Integer, LongAdder> refusalsByMember = new ConcurrentHashMap<>();
     private final Map<Integer, LongAdder> envelopesByMember = new ConcurrentHashMap<>();
     private final LongAdder mergedEnvelopeCount = new LongAdder();
+    private final OutdatedClients outdatedClients = new OutdatedClients(Ticker.systemTicker());
+
+    public OutdatedClients getOutdatedClients() {
+        return outdatedClients;
+    }
 
     public long getRefusalCount(ErrorCode code) {
         return getCounter(refusalsByCode, code).sum();

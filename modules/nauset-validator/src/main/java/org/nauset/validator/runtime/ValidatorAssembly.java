@@ -1,5 +1,6 @@
 package org.nauset.validator.runtime;
 
+import org.nauset.consensus.epoch.StoredProofs;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -100,6 +101,7 @@ final class ValidatorAssembly {
 
     /** Returns once the log is replayed and all ports are open. */
     StatusPublisher startValidator() {
+        UpgradeCheck.checkProtocolVersion(config, readNewestCommittee());
         HealthChecks health = startMonitoring();
         CallbackQueue storeCallbacks = new CallbackQueue(signal::wakeUp);
         LogStore store = openStore(storeCallbacks);
@@ -227,6 +229,14 @@ final class ValidatorAssembly {
                 threadPools::createThreadFactory,
                 signal::wakeUpDeferrably,
                 termination::reportFailure));
+    }
+
+    private Committee readNewestCommittee() {
+        try {
+            return new StoredProofs(config.genesis(), secretStore, schemes).getChain().appendLaterEpochs(config.importedProofs()).getNewest().committee();
+        } catch (MalformedException exception) {
+            throw new ConfigException(config.credentials().epochKeyDirectory(), String.valueOf(exception.getMessage()), exception);
+        }
     }
 
     private EpochRunner createRunner(RunnerPorts ports) {

@@ -1,5 +1,6 @@
 package org.nauset.client.internal.transport;
 
+import org.nauset.protocol.api.VersionMetadata;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.ManagedChannel;
@@ -132,6 +133,7 @@ public final class ClientRuntime implements AutoCloseable {
                 AuthenticationToken.sign(signingContext, credentials.getCaller(), credentials.getKey(), audience)
                         .encode());
         EpochMetadata.writeEpoch(headers, epoch);
+        VersionMetadata.writeNewestVersion(headers);
         return headers;
     }
 

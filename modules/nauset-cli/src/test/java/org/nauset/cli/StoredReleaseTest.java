@@ -1,0 +1,167 @@
+package org.nauset.cli;
+
+import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.storage.TestStore;
+import org.nauset.storage.disk.LocalDisk;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.storage.StoreSettings;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.validator.peer.LoopbackPorts;
+import org.nauset.protocol.file.JsonDocuments;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.validator.runtime.Validator;
+import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.runtime.ValidatorExtensions;
+import org.nauset.consensus.port.EpochStatus;
+import org.nauset.validator.api.ServiceStatus;
+import org.nauset.protocol.version.ProtocolRules;
+
+/** What scripts/generate-release-fixture kept of a cluster that went through all protocol versions of a release. */
+class StoredReleaseTest {
+    @TempDir
+    Path directory;
+
+    private Path cluster;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void auditsAndExportsWhatTheReleaseDid(String release) throws Exception {
+        copyFixture(release);
+
+        assertKeepsFields(runOffline(0, "audit", "verify"), Files.readString(cluster.resolve("audit.json")));
+        assertKeepsFields(runOffline(0, "export"), readEntries());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void verifiesAndReproducesReceiptsOfEveryKind(String release) throws Exception {
+        copyFixture(release);
+        Path receiptFile = cluster.resolve("receipts.jsonl");
+        List<String> lines = Files.readAllLines(receiptFile);
+
+        assertThat(lines).map(line -> JsonDocuments.parseFields(line).get("kind")).containsOnly("instruction", "cancellation", "enrolment", "revocation");
+        assertThat(CommandResult.runCommand(directory, "", "receipt", "verify", "--genesis", cluster.resolve("genesis.json"), receiptFile).assertSuccess().output())
+                .contains("\"verified_count\":" + lines.size());
+        StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(cluster.resolve("genesis.json")), 0)
+                .withRetention(StoreSettings.UNLIMITED_RETENTION, new LocalDisk(cluster.resolve("validators/0/archive")));
+        try (TestStore store = new TestStore(new LocalDisk(cluster.resolve("validators/0/data")), settings)) {
+            for (String line : lines) {
+                int position = (Integer) JsonDocuments.parseFields(line).get("position");
+                CertifiedBlock block = store.getArchive().readBlock(store.getArchive().findHeight(position));
+                assertThat(ReceiptJson.formatReceipt(block.createReceipt((int) (position - block.getHeader().firstPosition())))).isEqualTo(line);
+            }
+        }
+    }
+
+    /** With one peer, no height is confirmed, so the empty validator applies each block of each protocol version. */
+    @Test
+    @Timeout(600)
+    void votesWithTheStoredSharesAndSuppliesAnEmptyValidatorWithEveryEpoch() throws Exception {
+        copyFixture("0.3.0");
+        int basePort = LoopbackPorts.reservePorts(12);
+        long lastHeight = ((Number) JsonDocuments.parseFields(Files.readString(cluster.resolve("audit.json"))).get("last_height")).longValue();
+
+        try (Validator upgraded = Validator.start(writeConfig(0, basePort), ValidatorExtensions.NONE);
+                Validator empty = Validator.start(writeConfig(1, basePort), ValidatorExtensions.NONE)) {
+            while (empty.getStatus().core().backfill().storedHeights().countValues() < lastHeight) {
+                Thread.sleep(50);
+            }
+            ServiceStatus status = upgraded.getStatus();
+            assertThat(status.epoch().role()).isEqualTo(EpochStatus.Role.VOTING);
+            assertThat(status.core().lastSignedRound()).isGreaterThan(lastHeight);
+            assertThat(empty.getStatus().getCommittee()).isEqualTo(status.getCommittee());
+            assertThat(status.getCommittee().epoch()).isEqualTo(3);
+        }
+
+        assertKeepsFields(runOffline(0, "export"), readEntries());
+        assertKeepsFields(runOffline(1, "export"), readEntries());
+    }
+
+    @Test
+    void refusesToStartInAnEarlierProtocolVersionAndChangesNoFile() throws IOException {
+        assumeTrue(ProtocolRules.OLDEST_VOTING_VERSION > 2);
+        copyFixture("0.2.0");
+        ValidatorConfig config = writeConfig(0, LoopbackPorts.reservePorts(12));
+        Map<Path, Bytes> files = readFiles();
+
+        assertThatThrownBy(() -> Validator.start(config, ValidatorExtensions.NONE).close())
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("protocol_version=2", "release 0.3.0", "activate protocol version 3");
+        assertThat(readFiles()).isEqualTo(files);
+    }
+
+    /** Git keeps no permissions. */
+    private void copyFixture(String release) throws IOException {
+        cluster = StoredFormatTest.copyDirectory(Path.of("src/test/fixtures/release-" + release), directory);
+        for (Path file : readFiles().keySet()) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    private Map<Path, Bytes> readFiles() throws IOException {
+        Map<Path, Bytes> contents = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(cluster)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                contents.put(file, Bytes.wrap(Files.readAllBytes(file)));
+            }
+        }
+        return contents;
+    }
+
+    private ValidatorConfig writeConfig(int index, int basePort) throws IOException {
+        List<String> lines = new ArrayList<>(List.of(
+                "genesis_file = '../../genesis.json'",
+                "validator_index = " + index,
+                "min_free_disk_bytes = 0",
+                index == 0 ? "archive_directory = 'archive'" : "",
+                "peer_listen_address = '127.0.0.1:%s'".formatted(basePort + index),
+                "client_listen_address = '127.0.0.1:%s'".formatted(basePort + 4 + index),
+                "metrics_listen_address = '127.0.0.1:%s'".formatted(basePort + 8 + index),
+                "[peer_addresses]"));
+        for (int peer = 0; peer < 4; peer++) {
+            lines.add("%s = '127.0.0.1:%s'".formatted(peer, basePort + peer));
+        }
+        return ValidatorConfig.read(Files.write(cluster.resolve("validators/" + index + "/validator.toml"), lines));
+    }
+
+    private String runOffline(int validatorIndex, String... command) throws Exception {
+        List<Object> arguments = new ArrayList<>(List.of(command));
+        arguments.add("--genesis=" + cluster.resolve("genesis.json"));
+        Stream.of("data", "archive").map(cluster.resolve("validators/" + validatorIndex)::resolve).filter(Files::exists).forEach(arguments::add);
+        return CommandResult.runCommand(directory, "", arguments.toArray()).assertSuccess().output();
+    }
+
+    private String readEntries() throws IOException {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(cluster.resolve("entries.jsonl.gz")))) {
+            return new String(input.readAllBytes(), UTF_8);
+        }
+    }
+
+    /** A later release may add fields to each JSON line. */
+    private static void assertKeepsFields(String actual, String expected) {
+        assertThat(actual.lines().toList()).isNotEmpty().zipSatisfy(expected.lines().toList(),
+                (actualLine, expectedLine) -> assertThat(JsonDocuments.parseFields(actualLine)).containsAllEntriesOf(JsonDocuments.parseFields(expectedLine)));
+    }
+}

@@ -1,5 +1,7 @@
 # Peers of earlier releases keep no claim and no extension
 
+**Replaced** by [supported versions](supported-versions.md): a peer without claims is no longer accepted.
+
 **Found by** a reviewer (a model) who read `PassLifetime`. A validator behind a slow link relies on an [extension](bug-slow-link-never-signs.md) also if its repliers have
 peer version 2, and so never received it.
 

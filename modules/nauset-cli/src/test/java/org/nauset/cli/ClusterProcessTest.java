@@ -317,12 +317,6 @@ class ClusterProcessTest {
     @Test
     @Timeout(value = 5, unit = TimeUnit.MINUTES)
     void exportsAForkProofFromARunningValidator() throws Exception {
-        while (!runReaderCommand("status", "--validator=0")
-                .assertSuccess()
-                .output()
-                .contains("\"epoch\":1")) {
-            Thread.sleep(100);
-        }
         assertThat(runReaderCommand("forks", "list").assertSuccess().output()).isEmpty();
         runClusterCommand("stop").assertSuccess();
         Path forkerConfigFile = layout.getValidatorConfigFile(3);
@@ -330,7 +324,7 @@ class ClusterProcessTest {
         TestLog.writeForkProof(
                 layout.getDataDirectory(0),
                 GenesisFile.read(layout.getGenesisFile()),
-                1,
+                0,
                 3,
                 Ed25519Keys.createSigningKey(seed));
         // A muted validator never becomes ready, so cluster start would time out.

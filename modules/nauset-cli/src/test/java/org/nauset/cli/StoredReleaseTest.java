@@ -1,11 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.client.receipt.ReceiptJson;
-import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.storage.TestStore;
-import org.nauset.storage.disk.LocalDisk;
-import org.nauset.protocol.file.GenesisFile;
-import org.nauset.storage.StoreSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,16 +21,22 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nauset.validator.peer.LoopbackPorts;
-import org.nauset.protocol.file.JsonDocuments;
-import org.nauset.protocol.file.ConfigException;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.validator.runtime.Validator;
-import org.nauset.validator.config.ValidatorConfig;
-import org.nauset.validator.runtime.ValidatorExtensions;
+import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.consensus.port.EpochStatus;
-import org.nauset.validator.api.ServiceStatus;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.version.ProtocolRules;
+import org.nauset.storage.StoreSettings;
+import org.nauset.storage.TestStore;
+import org.nauset.storage.disk.LocalDisk;
+import org.nauset.validator.api.ServiceStatus;
+import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.peer.LoopbackPorts;
+import org.nauset.validator.runtime.Validator;
+import org.nauset.validator.runtime.ValidatorExtensions;
 
 /** What scripts/generate-release-fixture kept of a cluster that went through all protocol versions of a release. */
 class StoredReleaseTest {
@@ -61,16 +61,33 @@ class StoredReleaseTest {
         Path receiptFile = cluster.resolve("receipts.jsonl");
         List<String> lines = Files.readAllLines(receiptFile);
 
-        assertThat(lines).map(line -> JsonDocuments.parseFields(line).get("kind")).containsOnly("instruction", "cancellation", "enrolment", "revocation");
-        assertThat(CommandResult.runCommand(directory, "", "receipt", "verify", "--genesis", cluster.resolve("genesis.json"), receiptFile).assertSuccess().output())
+        assertThat(lines)
+                .map(line -> JsonDocuments.parseFields(line).get("kind"))
+                .containsOnly("instruction", "cancellation", "enrolment", "revocation");
+        assertThat(CommandResult.runCommand(
+                                directory,
+                                "",
+                                "receipt",
+                                "verify",
+                                "--genesis",
+                                cluster.resolve("genesis.json"),
+                                receiptFile)
+                        .assertSuccess()
+                        .output())
                 .contains("\"verified_count\":" + lines.size());
         StoreSettings settings = StoreSettings.createDefaults(GenesisFile.read(cluster.resolve("genesis.json")), 0)
-                .withRetention(StoreSettings.UNLIMITED_RETENTION, new LocalDisk(cluster.resolve("validators/0/archive")));
+                .withRetention(
+                        StoreSettings.UNLIMITED_RETENTION, new LocalDisk(cluster.resolve("validators/0/archive")));
         try (TestStore store = new TestStore(new LocalDisk(cluster.resolve("validators/0/data")), settings)) {
+            // The archive opens in the background.
+            store.advanceTime(1000);
             for (String line : lines) {
                 int position = (Integer) JsonDocuments.parseFields(line).get("position");
-                CertifiedBlock block = store.getArchive().readBlock(store.getArchive().findHeight(position));
-                assertThat(ReceiptJson.formatReceipt(block.createReceipt((int) (position - block.getHeader().firstPosition())))).isEqualTo(line);
+                CertifiedBlock block =
+                        store.getArchive().readBlock(store.getArchive().findHeight(position));
+                assertThat(ReceiptJson.formatReceipt(block.createReceipt(
+                                (int) (position - block.getHeader().firstPosition()))))
+                        .isEqualTo(line);
             }
         }
     }
@@ -81,7 +98,9 @@ class StoredReleaseTest {
     void votesWithTheStoredSharesAndSuppliesAnEmptyValidatorWithEveryEpoch() throws Exception {
         copyFixture("0.3.0");
         int basePort = LoopbackPorts.reservePorts(12);
-        long lastHeight = ((Number) JsonDocuments.parseFields(Files.readString(cluster.resolve("audit.json"))).get("last_height")).longValue();
+        long lastHeight = ((Number) JsonDocuments.parseFields(Files.readString(cluster.resolve("audit.json")))
+                        .get("last_height"))
+                .longValue();
 
         try (Validator upgraded = Validator.start(writeConfig(0, basePort), ValidatorExtensions.NONE);
                 Validator empty = Validator.start(writeConfig(1, basePort), ValidatorExtensions.NONE)) {
@@ -106,7 +125,8 @@ class StoredReleaseTest {
         ValidatorConfig config = writeConfig(0, LoopbackPorts.reservePorts(12));
         Map<Path, Bytes> files = readFiles();
 
-        assertThatThrownBy(() -> Validator.start(config, ValidatorExtensions.NONE).close())
+        assertThatThrownBy(
+                        () -> Validator.start(config, ValidatorExtensions.NONE).close())
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContainingAll("protocol_version=2", "release 0.3.0", "activate protocol version 3");
         assertThat(readFiles()).isEqualTo(files);
@@ -149,8 +169,13 @@ class StoredReleaseTest {
     private String runOffline(int validatorIndex, String... command) throws Exception {
         List<Object> arguments = new ArrayList<>(List.of(command));
         arguments.add("--genesis=" + cluster.resolve("genesis.json"));
-        Stream.of("data", "archive").map(cluster.resolve("validators/" + validatorIndex)::resolve).filter(Files::exists).forEach(arguments::add);
-        return CommandResult.runCommand(directory, "", arguments.toArray()).assertSuccess().output();
+        Stream.of("data", "archive")
+                .map(cluster.resolve("validators/" + validatorIndex)::resolve)
+                .filter(Files::exists)
+                .forEach(arguments::add);
+        return CommandResult.runCommand(directory, "", arguments.toArray())
+                .assertSuccess()
+                .output();
     }
 
     private String readEntries() throws IOException {
@@ -161,7 +186,11 @@ class StoredReleaseTest {
 
     /** A later release may add fields to each JSON line. */
     private static void assertKeepsFields(String actual, String expected) {
-        assertThat(actual.lines().toList()).isNotEmpty().zipSatisfy(expected.lines().toList(),
-                (actualLine, expectedLine) -> assertThat(JsonDocuments.parseFields(actualLine)).containsAllEntriesOf(JsonDocuments.parseFields(expectedLine)));
+        assertThat(actual.lines().toList())
+                .isNotEmpty()
+                .zipSatisfy(
+                        expected.lines().toList(),
+                        (actualLine, expectedLine) -> assertThat(JsonDocuments.parseFields(actualLine))
+                                .containsAllEntriesOf(JsonDocuments.parseFields(expectedLine)));
     }
 }

@@ -1,6 +1,5 @@
 package org.nauset.cli.reconfigure;
 
-import org.nauset.protocol.grpc.ValidatorStatus;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Blocking calls to all validators at once, about the change of committee. */
 public final class ChangeClient implements AutoCloseable {

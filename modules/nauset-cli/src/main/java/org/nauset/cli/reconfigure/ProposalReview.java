@@ -1,11 +1,10 @@
 package org.nauset.cli.reconfigure;
 
-import java.util.Collection;
-import java.util.Optional;
-import org.nauset.protocol.grpc.ValidatorStatus;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.cli.CommandException;
@@ -20,6 +19,7 @@ import org.nauset.protocol.file.ApprovalFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.protocol.version.ProtocolRules;
 
 /** What a member checks and reads before it signs, beyond the rules that validators enforce. */
@@ -73,11 +73,16 @@ final class ProposalReview {
     /** This is only a warning, so that neither a client nor a lying validator has a veto. */
     Optional<String> describeOutdatedClients(Collection<ValidatorStatus> statuses) {
         List<String> names = next.members().stream()
-                .filter(member -> statuses.stream().anyMatch(status -> status.getMembersWithOutdatedClientsList().contains(member.memberIndex())))
+                .filter(member -> statuses.stream()
+                        .anyMatch(status ->
+                                status.getMembersWithOutdatedClientsList().contains(member.memberIndex())))
                 .map(Member::name)
                 .toList();
-        return names.isEmpty() ? Optional.empty() : Optional.of(
-                "Warning: clients of %s lack protocol_version=%s, and will stop working until they are upgraded. The validators' logs name them.".formatted(names, next.protocolVersion()));
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "Warning: clients of %s lack protocol_version=%s, and will stop working until they are upgraded. The validators' logs name them."
+                                .formatted(names, next.protocolVersion()));
     }
 
     /** One line per difference, then the margins. Call {@link #checkProposal} first. */

@@ -1,13 +1,12 @@
 package org.nauset.cli.reconfigure;
 
-import com.google.common.collect.Maps;
-import java.util.Map;
-import org.nauset.protocol.grpc.ValidatorStatus;
 import static org.nauset.cli.StandardOutput.printLine;
 
+import com.google.common.collect.Maps;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,7 @@ import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ApprovalFile;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.EpochProofFile;
+import org.nauset.protocol.grpc.ValidatorStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +53,8 @@ public final class ReconfigureCommand {
         void reviewProposal(ChangeClient client, ClusterView view, ApprovalFile proposal) {
             ProposalReview review = new ProposalReview(view.epochs(), proposal);
             review.checkProposal(allowsManyAbsent);
-            boolean activatesVersion = proposal.record().proposal().committee().protocolVersion() > view.getCommittee().protocolVersion();
+            boolean activatesVersion = proposal.record().proposal().committee().protocolVersion()
+                    > view.getCommittee().protocolVersion();
             Map<Integer, ValidatorStatus> statuses = activatesVersion ? client.queryStatuses(view) : Map.of();
             review.checkVersions(Maps.transformValues(statuses, ValidatorStatus::getNewestProtocolVersion));
             review.describeProposal().forEach(System.err::println);

@@ -1,6 +1,5 @@
 package org.nauset.cli.reconfigure;
 
-import org.nauset.protocol.grpc.ValidatorStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import org.nauset.protocol.file.ApprovalFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.grpc.ValidatorStatus;
 
 class ProposalReviewTest {
     private EpochChain epochs = EpochChain.create(SampleChange.CLUSTER.genesis());
@@ -93,9 +93,14 @@ class ProposalReviewTest {
         assertThatCode(() -> review.checkVersions(Map.of(0, 3, 1, 4))).doesNotThrowAnyException();
         assertThatThrownBy(() -> review.checkVersions(Map.of(0, 3, 4, 2)))
                 .hasMessageStartingWith("the validators of [member-4] lack protocol_version=3");
-        assertThat(review.describeOutdatedClients(List.of(ValidatorStatus.getDefaultInstance()))).isEmpty();
-        assertThat(review.describeOutdatedClients(List.of(ValidatorStatus.getDefaultInstance(),
-                ValidatorStatus.newBuilder().addAllMembersWithOutdatedClients(List.of(2, 999)).build())).orElseThrow())
+        assertThat(review.describeOutdatedClients(List.of(ValidatorStatus.getDefaultInstance())))
+                .isEmpty();
+        assertThat(review.describeOutdatedClients(List.of(
+                                ValidatorStatus.getDefaultInstance(),
+                                ValidatorStatus.newBuilder()
+                                        .addAllMembersWithOutdatedClients(List.of(2, 999))
+                                        .build()))
+                        .orElseThrow())
                 .contains("clients of [member-2] lack protocol_version=3");
     }
 

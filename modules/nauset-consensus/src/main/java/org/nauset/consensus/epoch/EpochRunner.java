@@ -399,8 +399,11 @@ public final class EpochRunner {
             return new EpochSession.PreparedEpoch(cluster, null);
         }
         if (!epoch.committee().getRules().supportsVoting()) {
-            LOGGER.info("epoch={} has protocol_version={}, so this validator only follows its blocks; if the cluster is still in that version, {}",
-                    epoch.getNumber(), epoch.committee().protocolVersion(), ProtocolRules.UPGRADE_STEP);
+            LOGGER.info(
+                    "epoch={} has protocol_version={}, so this validator only follows its blocks; if the cluster is still in that version, {}",
+                    epoch.getNumber(),
+                    epoch.committee().protocolVersion(),
+                    ProtocolRules.UPGRADE_STEP);
             return new EpochSession.PreparedEpoch(cluster, null);
         }
         ValidatorKeys keys = secrets.findKeys(epoch, context.ownMemberIndex());

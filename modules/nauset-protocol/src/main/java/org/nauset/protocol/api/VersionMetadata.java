@@ -6,7 +6,8 @@ import org.nauset.protocol.version.ProtocolRules;
 
 /** The highest protocol version that the sender of a request implements. It only informs operators. */
 public final class VersionMetadata {
-    private static final Metadata.Key<String> KEY = Metadata.Key.of("nauset-protocol-version", Metadata.ASCII_STRING_MARSHALLER);
+    private static final Metadata.Key<String> KEY =
+            Metadata.Key.of("nauset-protocol-version", Metadata.ASCII_STRING_MARSHALLER);
 
     private VersionMetadata() {}
 

@@ -1,6 +1,5 @@
 package org.nauset.validator.api;
 
-import org.nauset.protocol.api.VersionMetadata;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.api.EpochMetadata;
+import org.nauset.protocol.api.VersionMetadata;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.validator.api.fairness.Account;

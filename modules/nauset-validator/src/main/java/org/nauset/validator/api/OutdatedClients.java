@@ -1,17 +1,16 @@
 package org.nauset.validator.api;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.base.Ticker;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.nauset.validator.api.fairness.Account;
+import java.util.Set;
 import org.nauset.protocol.version.ProtocolRules;
+import org.nauset.validator.api.fairness.Account;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,8 +50,11 @@ public final class OutdatedClients {
             memberIndexes.add(client.memberIndex());
         }
         if (loggedClients.add(client)) {
-            LOGGER.info("clientId={} of memberIndex={} lacks protocol_version={}; upgrade it before that version is activated",
-                    client.keyId(), client.memberIndex(), ProtocolRules.NEWEST_VERSION);
+            LOGGER.info(
+                    "clientId={} of memberIndex={} lacks protocol_version={}; upgrade it before that version is activated",
+                    client.keyId(),
+                    client.memberIndex(),
+                    ProtocolRules.NEWEST_VERSION);
         }
     }
 
@@ -71,7 +73,8 @@ public final class OutdatedClients {
     }
 
     private void removeExpiredClients() {
-        while (!endNanosByClient.isEmpty() && ticker.read() - endNanosByClient.firstEntry().getValue() >= RETENTION.toNanos()) {
+        while (!endNanosByClient.isEmpty()
+                && ticker.read() - endNanosByClient.firstEntry().getValue() >= RETENTION.toNanos()) {
             memberIndexes.remove(endNanosByClient.pollFirstEntry().getKey().memberIndex());
         }
     }

@@ -74,7 +74,12 @@ public record ServiceStatus(
             case VOTING -> null;
             case LEAVING -> "the reconfiguration in progress removes it";
             case JOINING -> "no reconfiguration has added it yet";
-            case OBSERVING -> getCommittee().getRules().supportsVoting() ? "it has no key shares of this epoch" : "it does not vote in protocol_version=" + getCommittee().protocolVersion() + "; unless it is catching up, " + ProtocolRules.UPGRADE_STEP;
+            case OBSERVING ->
+                getCommittee().getRules().supportsVoting()
+                        ? "it has no key shares of this epoch"
+                        : "it does not vote in protocol_version="
+                                + getCommittee().protocolVersion() + "; unless it is catching up, "
+                                + ProtocolRules.UPGRADE_STEP;
             case RETIRED -> "a reconfiguration has removed it";
         };
         return cause == null

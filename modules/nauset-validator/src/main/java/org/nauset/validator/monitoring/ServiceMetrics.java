@@ -67,8 +67,12 @@ public final class ServiceMetrics {
                 () -> server.getCounters().getMemberRefusalCount(memberIndex),
                 "member",
                 member);
-        metrics.addGauge("member_outdated_clients", "Recently used keys whose programs lack the newest protocol version.",
-                () -> server.getCounters().getOutdatedClients().countClients(memberIndex), "member", member);
+        metrics.addGauge(
+                "member_outdated_clients",
+                "Recently used keys whose programs lack the newest protocol version.",
+                () -> server.getCounters().getOutdatedClients().countClients(memberIndex),
+                "member",
+                member);
         metrics.addCounter(
                 "member_service_cpu_seconds",
                 "CPU time of handshakes, unary calls, replays and entry streams.",

@@ -22,7 +22,8 @@ final class UpgradeCheck {
      */
     static void checkProtocolVersion(ValidatorConfig config, Committee newest) {
         if (newest.protocolVersion() < ProtocolRules.OLDEST_VOTING_VERSION && hasBlocks(config)) {
-            throw new ConfigException(config.storage().dataDirectory(),
+            throw new ConfigException(
+                    config.storage().dataDirectory(),
                     "epoch=%s has protocol_version=%s, in which this release does not vote, and nothing was changed; %s. If the cluster has done that, supply the epochs.json of `nauset reconfigure status --export-epochs`"
                             .formatted(newest.epoch(), newest.protocolVersion(), ProtocolRules.UPGRADE_STEP));
         }
@@ -31,7 +32,8 @@ final class UpgradeCheck {
     private static boolean hasBlocks(ValidatorConfig config) {
         Path directory = config.storage().dataDirectory();
         try {
-            LogDirectory log = LogDirectory.readEnds(new LocalDisk(directory), config.genesis(), config.validatorIndex());
+            LogDirectory log =
+                    LogDirectory.readEnds(new LocalDisk(directory), config.genesis(), config.validatorIndex());
             return !log.getSegments().isEmpty() && OfflineLog.readLog(log).getLastHeight() > 0;
         } catch (IOException exception) {
             throw new ConfigException(directory, "cannot read the log: " + exception, exception);

@@ -1,6 +1,5 @@
 package org.nauset.validator.runtime;
 
-import org.nauset.consensus.epoch.StoredProofs;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -16,6 +15,7 @@ import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.epoch.RunnerPorts;
+import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.EpochStatus;
@@ -233,9 +233,14 @@ final class ValidatorAssembly {
 
     private Committee readNewestCommittee() {
         try {
-            return new StoredProofs(config.genesis(), secretStore, schemes).getChain().appendLaterEpochs(config.importedProofs()).getNewest().committee();
+            return new StoredProofs(config.genesis(), secretStore, schemes)
+                    .getChain()
+                    .appendLaterEpochs(config.importedProofs())
+                    .getNewest()
+                    .committee();
         } catch (MalformedException exception) {
-            throw new ConfigException(config.credentials().epochKeyDirectory(), String.valueOf(exception.getMessage()), exception);
+            throw new ConfigException(
+                    config.credentials().epochKeyDirectory(), String.valueOf(exception.getMessage()), exception);
         }
     }
 

@@ -1,6 +1,5 @@
 package org.nauset.client.internal.transport;
 
-import org.nauset.protocol.api.VersionMetadata;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.ManagedChannel;
@@ -34,6 +33,7 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.EpochMetadata;
 import org.nauset.protocol.api.TokenAudience;
+import org.nauset.protocol.api.VersionMetadata;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;

@@ -2,37 +2,33 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.as;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nauset.consensus.crypto.ClusterContext;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nauset.consensus.crypto.SignatureSchemes;
+import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
-import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.control.Epoch;
-import org.nauset.protocol.crypto.BlsKeys;
-import org.nauset.protocol.crypto.SecretPolynomial;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -266,33 +262,31 @@ class EpochChangeTest {
                 .isGreaterThan(ClusterKeys.GENESIS_TIMESTAMP_MILLIS + dayMillis);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The checkpoint key never changes: journal/bug-k27-old-shares.md",
-            withExceptions = AssertionError.class)
-    void quorumOfReplacedSharesSignsNoCheckpoint() {
+    /** The checkpoint key never changes, so a whole quorum of replaced shares does sign (journal/bug-k27-old-shares.md). */
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false", "2, false", "3, true"})
+    void sharesOfTwoCommitteesCombineToNoCheckpoint(int replacedCount, boolean isValid) {
         startCluster(script -> script.suite = SignatureSuite.NATIVE);
         Epoch epoch = changes.changeCommittee(proposal -> proposal);
-        BlockHeader header = new BlockHeader(
-                epoch.startHeight() + 1, Digest.ZERO, 0, 0, 0, Digest.ZERO, Digest.ZERO, 0, Digest.ZERO, 0);
-        Map<Integer, byte[]> oldShares = new TreeMap<>();
-        IntStream.range(0, 3)
-                .forEach(index -> oldShares.put(
-                        index,
-                        cluster.keys
-                                .genesisShares()
-                                .get(index)
-                                .checkpointShare()
-                                .toByteArray()));
-        byte[] signature = BlsKeys.createSigningKey(SecretPolynomial.interpolateShare(
-                        BlsKeys.GROUP_ORDER, oldShares, SecretPolynomial.SECRET_INDEX))
-                .sign(Checkpoint.createMessage(epoch.getClusterSigningContext(), header.computeDigest()));
-        ClusterContext current = new ClusterContext(
-                cluster.keys.getGenesis(), epoch, cluster.keys.clusterContext().getSchemes());
+        changes.waitForVoters(0, 1, 2, 3);
+        SignatureSchemes schemes = cluster.keys.clusterContext().getSchemes();
+        byte[] message = Checkpoint.createMessage(epoch.getClusterSigningContext(), Digest.ZERO);
+        byte[][] shares = new byte[3][];
+        for (int index = 0; index < 3; index++) {
+            ValidatorKeys replaced = cluster.keys.validatorKeys().get(index);
+            ValidatorKeys current = new EpochSecrets(
+                            cluster.getValidator(index).getSecretStore(), schemes, replaced.validatorKey(), null)
+                    .findKeys(epoch, index);
+            shares[index] = (index < replacedCount ? replaced : current)
+                    .checkpointShareKey()
+                    .sign(message);
+        }
 
-        assertThatThrownBy(() -> new Checkpoint(header, Bytes.wrap(signature))
-                        .verifySignature(current.getSigningContext(), current.getCheckpointKey()))
-                .isInstanceOf(MalformedException.class);
+        assertThat(cluster.keys
+                        .clusterContext()
+                        .getCheckpointKey()
+                        .verify(message, schemes.combineShares(new int[] {0, 1, 2}, shares)))
+                .isEqualTo(isValid);
     }
 
     private void startCluster(Consumer<ClusterScript> customizer) {

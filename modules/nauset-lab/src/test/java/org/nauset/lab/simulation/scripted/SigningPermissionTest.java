@@ -2,11 +2,12 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
@@ -16,6 +17,7 @@ import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.cluster.ValidatorDisk;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 
 /** A second instance with the same keys, and the operator's mark. */
 class SigningPermissionTest {
@@ -194,13 +196,36 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
     }
 
-    /** Nothing distinguishes it from a restart (journal/bug-unmarked-rollback-fork.md). */
     @Test
-    @ExpectedToFail("a rollback of the data directory together with the key directory leaves no evidence")
-    void unmarkedMachineSnapshotDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds() {
-        restoreBackupWithoutTheNewestUnit(cluster.getValidator(0).getWitness()::eraseRound);
+    void markedMachineSnapshotDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds() {
+        restoreBackupWithoutTheNewestUnit(() -> {
+            cluster.getValidator(0).getWitness().eraseRound();
+            cluster.getValidator(0).getDisk().markRecovering();
+        });
 
         assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    /** Nothing distinguishes it from a restart (journal/bug-unmarked-rollback-fork.md), so it counts among the f. */
+    @Test
+    void unmarkedMachineSnapshotThatSignsARoundTwiceLeavesTheOthersInAgreement() {
+        cluster = new ScriptedCluster(script ->
+                script.lies = List.of(Fault.createLie(3600, Fault.NO_END_SECONDS, FaultAction.CENSOR, List.of(0), 2)));
+        SetMultimap<Long, Digest> digestsByRound = HashMultimap.create();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message
+                    && message.unit().getHeader().creator() == 0) {
+                digestsByRound.put(
+                        message.unit().getHeader().round(),
+                        message.unit().getReference().digest());
+            }
+        });
+        restoreBackupWithoutTheNewestUnit(cluster.getValidator(0).getWitness()::eraseRound);
+
+        cluster.startValidator(INDEX);
+
+        assertThat(digestsByRound.asMap().values()).anyMatch(digests -> digests.size() == 2);
+        cluster.waitForIdenticalBlocks(10);
     }
 
     @Test

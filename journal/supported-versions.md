@@ -1,0 +1,34 @@
+# Which versions a release supports
+
+**Problem.** Every genesis meant protocol version 1, and a new cluster left it through a signed `activation.json` in its first second. So production ran
+version 3, while 39 of 41 scripted test classes, all timed runs and 60% of the random seeds ran version 1. Three peer versions had branches in eight classes, and
+one constant, that of cancellation tags, gated three unrelated behaviors.
+
+## The first version of a cluster
+
+| Option | Result |
+|---|---|
+| Every test activates the newest version first | Each test pays for an epoch change, and every validator must vote in version 1 for ever |
+| Redefine existing genesis files | Their stored blocks would be parsed under other rules |
+| **The genesis names the version** | Chosen. Format 2 adds two bytes to the cluster ID's input, and format 1 means version 1, so no ID changes. It deletes the activation file, its ceremony document and its configuration key |
+
+A block of epoch 0 had been stored without its rules. That record type now means version 1 only.
+
+## What stays
+
+A validator votes in versions 3 and 4, and connects to peer versions 3 and 4. It follows epochs of any version, because an empty validator of an old cluster starts in epoch 0.
+The parsing rules of versions 1 and 2 therefore stay.
+
+A validator that is upgraded too early must leave its files to the earlier release, so the check runs before the store opens. Refusing whenever the newest known epoch is old would
+also stop an empty validator, which knows only epoch 0. So the check also needs a block in the log. A lagging validator with old blocks is refused too, and passes with imported proofs.
+
+Validators count the clients that do not name the newest version. Refusing an activation for them would give any gateway, and any lying validator, a veto, so `approve` only warns.
+
+## What the new default uncovered
+
+19 of 968 simulation tests failed. The guess was that version 3's block time would break some. None did:
+
+- 12 used old peer versions. Six of those, in `AlertDurabilityTest`, used a peer of 0.1.0 only to keep the quota of variants closed, and now use an unconfirmed recovery.
+- Four activated a version that was no longer new.
+- Three depended on the beacon, which changes with the cluster ID. `CatchUpTest`'s rejoining at a snapshot failed for 2 of 40 combinations of seed, case and version, and
+  `SlowLinkTest` received 18.1 MB where it allows 18.0.

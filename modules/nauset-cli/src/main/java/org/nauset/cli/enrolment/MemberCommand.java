@@ -23,7 +23,6 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
-import org.nauset.protocol.grpc.ErrorCode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,7 +74,7 @@ public final class MemberCommand {
                     .ifPresentOrElse(
                             MemberCommand::printReceipt,
                             () -> System.err.println(
-                                    "There is no receipt: the genesis file lists the client, or retention has deleted it."));
+                                    "There is no receipt: the genesis file lists the client, or the validators that answered have deleted it."));
             printOutcome("Enrolled", identity);
         }
     }
@@ -98,10 +97,10 @@ public final class MemberCommand {
             try {
                 printReceipt(member.revokeClient(identity, options.getTimeout()));
             } catch (ClientException e) {
-                if (e.getCode() != ErrorCode.PRUNED) {
+                if (!e.isPrunedAtQuorum()) {
                     throw e;
                 }
-                System.err.println("There is no receipt: retention has deleted it.");
+                System.err.println("There is no receipt: the validators that answered have deleted it.");
             }
             printOutcome("Revoked", identity);
         }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -40,7 +41,8 @@ public final class MemberClient {
      * Returns the verified receipt of the first enrolment, or empty if the client is enrolled without one: the
      * genesis file lists it, or retention has deleted the receipt.
      *
-     * @throws ClientException REVOKED or REGISTRY_FULL; or UNAVAILABLE, after which it may still become final
+     * @throws ClientException REVOKED or REGISTRY_FULL. After any other code the client may have access, and the message says whether
+     *     that is known
      */
     public Optional<Receipt> enrolClient(ClientIdentity identity, Duration timeout) {
         checkIdentity(identity);
@@ -50,7 +52,7 @@ public final class MemberClient {
                 ? Optional.empty()
                 : submitEnrolment(identity, timeout);
         Optional<Receipt> revocation = receipt.filter(result -> result.leaf().kind() == EntryKind.REVOCATION)
-                .or(() -> findRevocation(identity, timeout, startNanos));
+                .or(() -> findRevocation(identity, receipt, timeout, startNanos));
         if (revocation.isPresent()) {
             throw new ClientException(
                     ErrorCode.REVOKED,
@@ -65,8 +67,8 @@ public final class MemberClient {
     /**
      * Returns the verified receipt of the first revocation.
      *
-     * @throws ClientException PRUNED if the client is revoked, but retention has deleted the receipt; REGISTRY_FULL;
-     *     or UNAVAILABLE, after which it may still become final
+     * @throws ClientException for which isPrunedAtQuorum holds if the client is revoked, but no validator supplies the receipt;
+     *     REGISTRY_FULL; or another UNAVAILABLE, after which it may still become final
      */
     public Receipt revokeClient(ClientIdentity identity, Duration timeout) {
         checkIdentity(identity);
@@ -95,17 +97,40 @@ public final class MemberClient {
                 (caller, remainingTime) -> caller.callAnyValidator(
                         connection -> new RegistrationAttempt(context, connection, envelope).submitEnvelope(),
                         remainingTime,
-                        "no receipt within timeoutMillis=" + timeout.toMillis()));
+                        "the %s may be final or become final, and is safe to repeat; no receipt arrived within timeoutMillis=%s"
+                                .formatted(
+                                        kind == EntryKind.ENROLMENT ? "enrolment" : "revocation", timeout.toMillis())));
     }
 
     private Optional<Receipt> submitEnrolment(ClientIdentity identity, Duration timeout) {
-        return findUnless(ErrorCode.PRUNED, () -> registerClient(EntryKind.ENROLMENT, identity, timeout));
+        return findUnless(
+                ClientException::isPrunedAtQuorum, () -> registerClient(EntryKind.ENROLMENT, identity, timeout));
+    }
+
+    /** The enrolment is final by now, so an error must not suggest that it has failed. */
+    private Optional<Receipt> findRevocation(
+            ClientIdentity identity, Optional<Receipt> enrolment, Duration timeout, long startNanos) {
+        try {
+            return queryRevocation(identity, timeout, startNanos);
+        } catch (ClientException error) {
+            if (error.getCode() == ErrorCode.REVOKED) {
+                throw error;
+            }
+            throw error.withMessagePrefix(
+                    "clientId=%s is enrolled%s and has access, unless it was revoked, which could not be checked: "
+                            .formatted(
+                                    identity.computeId(),
+                                    enrolment
+                                            .map(receipt -> " at position="
+                                                    + receipt.leaf().position())
+                                            .orElse("")));
+        }
     }
 
     /** The receipt of an enrolment may be old, and one validator may lag or hide a revocation. */
-    private Optional<Receipt> findRevocation(ClientIdentity identity, Duration timeout, long startNanos) {
+    private Optional<Receipt> queryRevocation(ClientIdentity identity, Duration timeout, long startNanos) {
         return findUnless(
-                ErrorCode.NOT_FOUND,
+                error -> error.getCode() == ErrorCode.NOT_FOUND,
                 () -> repeatWhileUnavailable(
                         timeout,
                         startNanos,
@@ -119,11 +144,11 @@ public final class MemberClient {
                                 "too few validators confirm that the client is not revoked")));
     }
 
-    private static Optional<Receipt> findUnless(ErrorCode absenceCode, Supplier<Receipt> query) {
+    private static Optional<Receipt> findUnless(Predicate<ClientException> isAbsence, Supplier<Receipt> query) {
         try {
             return Optional.of(query.get());
         } catch (ClientException error) {
-            if (error.getCode() == absenceCode) {
+            if (isAbsence.test(error)) {
                 return Optional.empty();
             }
             throw error;
@@ -138,6 +163,7 @@ public final class MemberClient {
             } catch (ClientException error) {
                 Duration remainingTime = timeout.minusNanos(System.nanoTime() - startNanos);
                 if (error.getCode() != ErrorCode.UNAVAILABLE
+                        || error.isPrunedAtQuorum()
                         || remainingTime.compareTo(MIN_PASS_TIME) < 0
                         || Thread.currentThread().isInterrupted()) {
                     throw error;

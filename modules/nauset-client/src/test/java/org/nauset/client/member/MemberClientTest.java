@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,37 @@ class MemberClientTest {
                     .hasMessageContaining("is revoked");
             assertThatThrownBy(() -> member.enrolClient(identity, FakeCluster.TIMEOUT))
                     .hasMessageStartingWith("REVOKED");
+        }
+    }
+
+    @Test
+    void reportsAFinalEnrolmentWhoseRevocationCheckFails() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            cluster.getValidators().subList(1, 4).forEach(validator -> validator.crash());
+            MemberClient member = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0));
+            ClientIdentity identity = Credentials.create(CallerRole.READER, 0, new byte[32])
+                    .getCaller()
+                    .toIdentity();
+
+            assertThatThrownBy(() -> member.enrolClient(identity, Duration.ofSeconds(10)))
+                    .hasMessageStartingWith(
+                            "UNAVAILABLE: clientId=" + identity.computeId() + " is enrolled at position=0");
+        }
+    }
+
+    @Test
+    void reportsThatARegistrationWithoutAReceiptMayBeFinal() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.CENSOR));
+            MemberClient member = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0));
+            ClientIdentity identity = Credentials.create(CallerRole.READER, 0, new byte[32])
+                    .getCaller()
+                    .toIdentity();
+
+            assertThatThrownBy(() -> member.enrolClient(identity, Duration.ofMillis(300)))
+                    .hasMessageContaining("the enrolment may be final");
+            assertThatThrownBy(() -> member.revokeClient(identity, Duration.ofMillis(300)))
+                    .hasMessageContaining("the revocation may be final");
         }
     }
 

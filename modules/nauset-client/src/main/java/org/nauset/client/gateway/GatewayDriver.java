@@ -296,10 +296,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     public void handlePrunedReceipt(long sequence, ClientException error) {
         PendingInstruction instruction = removeInstruction(sequence, null);
         if (instruction != null) {
-            instruction.outcome.completeExceptionally(new ClientException(error.getError().toBuilder()
-                    .setMessage("sequence=" + sequence + " was used earlier, and its receipt is no longer retained: "
-                            + error.getError().getMessage())
-                    .build()));
+            instruction.outcome.completeExceptionally(error.withMessagePrefix(
+                    "sequence=" + sequence + " was used earlier, and no validator supplies its receipt: "));
             extendLookups(instruction);
         }
     }

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.query.HedgedCaller;
+import org.nauset.client.internal.query.QueryRunner;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
@@ -65,12 +65,12 @@ public record GatewayStart(
      */
     public static GatewayStart discover(ClientContext context, Credentials credentials, Duration timeout) {
         CallbackGuard.checkMayBlock("GatewayStart.discover");
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        return HedgedCaller.repeatInNewEpochs(context, committee -> {
-            try (StartDiscovery discovery = new StartDiscovery(context, credentials, committee, deadlineNanos)) {
-                return discovery.discoverStart();
-            }
-        });
+        return QueryRunner.runCall(
+                context,
+                credentials,
+                timeout,
+                () -> {},
+                runner -> new StartDiscovery(context, credentials, runner).discoverStart());
     }
 
     /** The application may reuse the array that it has wrapped. */

@@ -1,32 +1,37 @@
 package org.nauset.client.gateway;
 
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.client.internal.query.CompletionRule;
+import org.nauset.client.internal.query.QueryResult;
+import org.nauset.client.internal.query.QuerySchedule;
+import org.nauset.client.internal.query.QuorumQuery;
 import org.nauset.client.internal.routing.GatewayPorts;
-import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.GatewayStatus;
 
 /**
- * Requests the receipts that may precede a gateway's receipt stream, in rounds, over a connection of its own. A lookup
- * that fails is dropped, unless a validator has answered PRUNED or the gateway is revoked. It then goes from one validator to the
- * next until it is decided. Only the event loop uses it.
+ * Requests the receipts that may precede a gateway's receipt stream, each with a {@link QuorumQuery}. Most numbers are simply not
+ * final yet, so a lookup is dropped at its first error, unless a validator has answered PRUNED or the gateway is revoked. Only the
+ * event loop uses it.
  */
-final class ReceiptLookups implements GatewayConnection.Listener {
+final class ReceiptLookups implements LookupConnection.Listener {
     interface Listener {
         void handleFoundReceipt(Receipt receipt);
 
         /** One validator has denied the number, or the lookup has been dropped after its error. */
         void handleFailedLookup(long sequence, ClientException error);
 
+        /** {@link ClientException#isPrunedAtQuorum} holds for error. */
         void handlePrunedReceipt(long sequence, ClientException error);
 
         /** An honest validator that has the gateway's revocation has no entry with this number. */
@@ -39,265 +44,141 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         void handleEvent();
     }
 
+    /** The number of concurrent lookups. */
     static final int ROUND_SIZE = 16;
 
-    private static final long IDLE_MILLIS = 10_000;
+    private static final QuerySchedule SCHEDULE = QuerySchedule.createHedged(1000, QuorumQuery.ANSWER_TIMEOUT_MILLIS);
 
-    /** The pause before the next validator is asked for the same numbers. */
-    private static final long RETRY_DELAY_MILLIS = 100;
+    /** The pause before another validator is asked first. */
+    private static final long ROTATION_DELAY_MILLIS = 100;
 
-    private static final long STATUS_TIMEOUT_MILLIS = 3000;
-    /** After this time without any reply in a round, the lookups move to the gateway's primary validator; after twice that, away from it. */
-    private static final long HEDGE_DELAY_MILLIS = 1000;
-
-    /** What validators have answered for one sequence number. */
-    private static final class Evidence {
-        final BitSet denyingValidators = new BitSet();
-
-        /** From the first PRUNED on. */
-        @Nullable
-        ErrorTally errors;
-
-        boolean hasAnswer(int validatorIndex) {
-            // The rule for PRUNED needs a new denial.
-            return errors == null ? denyingValidators.get(validatorIndex) : errors.hasPrunedAnswer(validatorIndex);
-        }
-    }
+    /** The pause after a query in which too few validators have answered. */
+    private static final long RETRY_DELAY_MILLIS = 2000;
 
     private final GatewayPorts ports;
     private final Listener listener;
-    private final PrunedLookups prunedLookups;
 
-    /** By sequence number, the undecided lookups. Bounded by the instructions in flight. */
-    private final Map<Long, Evidence> lookups = new HashMap<>();
+    /** The lookups that have not started. Bounded by the instructions in flight. */
+    private final Set<Long> queuedSequences = new LinkedHashSet<>();
 
-    /** The lookups that the present validator has yet to get. */
-    private final NavigableSet<Long> queuedSequences = new TreeSet<>();
+    private final Map<Long, Lookup> lookupsBySequence = new TreeMap<>();
+    private final Map<Integer, LookupConnection> connectionsByIndex = new TreeMap<>();
 
-    private @Nullable GatewayConnection connection;
-    private int validatorIndex;
-    private int openCount;
-    private boolean needsNextValidator;
-    private long roundEndMillis;
-    /** Long.MAX_VALUE unless the round has had no reply. */
-    private long hedgeMillis = Long.MAX_VALUE;
-    /** Once per series of lookups, so that a primary that denies them cannot keep them from the other validators. */
-    private boolean hasHedged;
+    private ValidatorDirectory directory;
+    /** The validator that a new lookup asks first. */
+    private int firstValidatorIndex;
+
+    private int lastFailedIndex = -1;
+    private long nextStartMillis;
+    private long orderSeed;
+
+    /** The last query that a quorum has answered with PRUNED, until a receipt arrives or no lookup remains. */
+    private @Nullable QuorumQuery<Receipt, Receipt> prunedQuery;
 
     /** The ordinal of the gateway's revocation, or -1. */
     private long revocationOrdinal = -1;
 
-    /** Whether the present validator has reported that it has the revocation. */
-    private boolean hasRevocation;
-
-    /** Long.MAX_VALUE unless a status request is open. */
-    private long statusDeadlineMillis = Long.MAX_VALUE;
-
     ReceiptLookups(GatewayPorts ports, Listener listener) {
         this.ports = ports;
         this.listener = listener;
-        prunedLookups = new PrunedLookups(ports, this::handleReceipt, this::tryDecidePruned, listener::handleEvent);
-        validatorIndex = ports.getDirectory().listPreferred(ports.getIdentity().memberIndex()).stream()
-                .findFirst()
-                .orElseGet(() ->
-                        ports.getDirectory().findSuccessor(ports.getIdentity().memberIndex()));
+        directory = ports.getDirectory();
+        int memberIndex = ports.getIdentity().memberIndex();
+        firstValidatorIndex =
+                directory.listPreferred(memberIndex).stream().findFirst().orElse(directory.findSuccessor(memberIndex));
+        nextStartMillis = ports.getMillis();
     }
 
     void addSequence(long sequence) {
-        if (lookups.putIfAbsent(sequence, new Evidence()) == null) {
+        if (!lookupsBySequence.containsKey(sequence)) {
             queuedSequences.add(sequence);
         }
     }
 
     void removeSequence(long sequence) {
-        lookups.remove(sequence);
-        prunedLookups.removeSequence(sequence);
+        lookupsBySequence.remove(sequence);
         queuedSequences.remove(sequence);
     }
 
     /** Asks another validator, because NOT_FOUND may have been a lie. */
     void repeatLookups(List<Long> sequences) {
-        needsNextValidator = needsNextValidator || (lookups.isEmpty() && !sequences.isEmpty());
+        if (isIdle() && !sequences.isEmpty()) {
+            leaveValidator(firstValidatorIndex);
+        }
         sequences.forEach(this::addSequence);
     }
 
     void retryElsewhere(long sequence) {
-        needsNextValidator = true;
+        leaveValidator(lastFailedIndex);
         addSequence(sequence);
     }
 
     /** From now on no number can become final, so NOT_FOUND from f + 1 validators that have the revocation decides a lookup. */
     void recordRevocation(long ordinal) {
         revocationOrdinal = ordinal;
-        closeConnection();
-        queuedSequences.addAll(lookups.keySet());
+        restartLookups();
     }
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
-        return Math.min(advanceRounds(nowMillis), prunedLookups.runStep(nowMillis));
-    }
-
-    private long advanceRounds(long nowMillis) {
-        if (nowMillis >= statusDeadlineMillis) {
-            leaveValidator();
+        if (!directory.equals(ports.getDirectory())) {
+            directory = ports.getDirectory();
+            restartLookups();
         }
-        int primaryIndex = listener.getPrimaryIndex();
-        if (nowMillis >= hedgeMillis && primaryIndex >= 0 && primaryIndex != validatorIndex) {
-            hasHedged = true;
-            selectValidator(primaryIndex, nowMillis);
-        } else if (nowMillis - HEDGE_DELAY_MILLIS >= hedgeMillis && primaryIndex == validatorIndex) {
-            // A deferred repeat sends no envelope, so the router does not notice that its primary is frozen.
-            hasHedged = true;
-            selectValidator(ports.getDirectory().findSuccessor(validatorIndex), nowMillis);
+        if (isIdle()) {
+            prunedQuery = null;
+            return closeExpiredConnections(nowMillis);
         }
-        if (openCount > 0 || statusDeadlineMillis != Long.MAX_VALUE) {
-            long dueMillis = hedgeMillis > nowMillis ? hedgeMillis : hedgeMillis + HEDGE_DELAY_MILLIS;
-            return dueMillis > nowMillis ? Math.min(dueMillis, statusDeadlineMillis) : statusDeadlineMillis;
+        List.copyOf(lookupsBySequence.values()).forEach(Lookup::reportResult);
+        while (nowMillis >= nextStartMillis && lookupsBySequence.size() < ROUND_SIZE && !queuedSequences.isEmpty()) {
+            long sequence = queuedSequences.iterator().next();
+            queuedSequences.remove(sequence);
+            lookupsBySequence.put(sequence, new Lookup(sequence));
         }
-        if (lookups.isEmpty()) {
-            hasHedged = false;
-            if (nowMillis - roundEndMillis >= IDLE_MILLIS) {
-                closeConnection();
+        long dueMillis = Long.MAX_VALUE;
+        for (Lookup lookup : List.copyOf(lookupsBySequence.values())) {
+            if (lookup.isActive()) {
+                dueMillis = Math.min(dueMillis, lookup.query.runStep());
             }
-            return connection == null ? Long.MAX_VALUE : roundEndMillis + IDLE_MILLIS;
         }
-        if (needsNextValidator
-                || queuedSequences.isEmpty()
-                || !ports.getDirectory().hasValidator(validatorIndex)) {
-            if (nowMillis - roundEndMillis < RETRY_DELAY_MILLIS && nowMillis >= roundEndMillis) {
-                return roundEndMillis + RETRY_DELAY_MILLIS;
-            }
-            selectValidator(ports.getDirectory().findSuccessor(validatorIndex), nowMillis);
+        if (isIdle()) {
+            prunedQuery = null;
+        } else if (!queuedSequences.isEmpty() && lookupsBySequence.size() < ROUND_SIZE) {
+            dueMillis = Math.min(dueMillis, Math.max(nowMillis, nextStartMillis));
         }
-        return startRound(nowMillis);
+        return Math.min(dueMillis, closeExpiredConnections(nowMillis));
     }
 
     void close() {
-        closeConnection();
-        prunedLookups.close();
-    }
-
-    /** Discards the results of the open requests. */
-    private void closeConnection() {
-        if (connection != null) {
-            connection.close();
-            connection = null;
-        }
-        openCount = 0;
-        hedgeMillis = Long.MAX_VALUE;
-        hasRevocation = false;
-        statusDeadlineMillis = Long.MAX_VALUE;
-    }
-
-    @Override
-    public void handleStatus(@Nullable GatewayStatus status) {
-        statusDeadlineMillis = Long.MAX_VALUE;
-        hasRevocation = status != null && status.getNextOrdinal() > revocationOrdinal;
-        if (!hasRevocation) {
-            leaveValidator();
-        }
-        listener.handleEvent();
-    }
-
-    /** Open lookups fail by themselves. */
-    @Override
-    public void handleFailure(ClientException error) {
-        if (openCount == 0) {
-            leaveValidator();
-            listener.handleEvent();
-        } else {
-            needsNextValidator = true;
-        }
-    }
-
-    /** A validator that gives no usable status has failed every lookup. */
-    private void leaveValidator() {
-        ClientException error = new ClientException(
-                ErrorCode.UNAVAILABLE, "validatorIndex=" + validatorIndex + " has not confirmed the revocation");
-        if (statusDeadlineMillis != Long.MAX_VALUE || (revocationOrdinal >= 0 && !hasRevocation)) {
-            List.copyOf(queuedSequences).forEach(sequence -> recordError(sequence, error));
-        }
-        closeConnection();
-        needsNextValidator = true;
-        roundEndMillis = ports.getMillis();
-    }
-
-    private void selectValidator(int nextIndex, long nowMillis) {
-        closeConnection();
-        needsNextValidator = false;
-        validatorIndex = nextIndex;
-        roundEndMillis = nowMillis;
+        restartLookups();
         queuedSequences.clear();
-        lookups.forEach((sequence, evidence) -> {
-            if (!evidence.hasAnswer(validatorIndex)) {
-                queuedSequences.add(sequence);
-            }
-        });
     }
 
-    /** Returns when to call {@link #runStep} again. */
-    private long startRound(long nowMillis) {
-        if (queuedSequences.isEmpty()) {
-            return nowMillis + RETRY_DELAY_MILLIS;
+    @Override
+    public void handleReceipt(int validatorIndex, Receipt receipt) {
+        long sequence = receipt.leaf().sequence();
+        if (prunedQuery != null || lookupsBySequence.containsKey(sequence)) {
+            firstValidatorIndex = validatorIndex;
         }
-        if (connection == null) {
-            connection = ports.openConnection(validatorIndex, this);
-        }
-        if (revocationOrdinal >= 0 && !hasRevocation) {
-            statusDeadlineMillis = nowMillis + STATUS_TIMEOUT_MILLIS;
-            connection.requestStatus();
-            return statusDeadlineMillis;
-        }
-        hedgeMillis = hasHedged || revocationOrdinal >= 0 ? Long.MAX_VALUE : nowMillis + HEDGE_DELAY_MILLIS;
-        for (; openCount < ROUND_SIZE && !queuedSequences.isEmpty(); openCount++) {
-            long sequence = queuedSequences.first();
-            queuedSequences.remove(sequence);
-            connection.requestReceipt(
-                    sequence,
-                    receipt -> endLookup(() -> {
-                        prunedLookups.recordDelivery(validatorIndex);
-                        handleReceipt(receipt);
-                    }),
-                    error -> endLookup(() -> recordError(sequence, error)));
-        }
-        return hedgeMillis;
-    }
-
-    private void handleReceipt(Receipt receipt) {
-        removeSequence(receipt.leaf().sequence());
+        prunedQuery = null;
+        removeSequence(sequence);
         listener.handleFoundReceipt(receipt);
     }
 
-    private void endLookup(Runnable resultHandler) {
-        openCount--;
-        hedgeMillis = Long.MAX_VALUE;
-        roundEndMillis = ports.getMillis();
-        resultHandler.run();
-        listener.handleEvent();
-    }
-
-    private void recordError(long sequence, ClientException error) {
+    @Override
+    public void handleError(int validatorIndex, long sequence, ClientException error) {
+        Lookup lookup = lookupsBySequence.get(sequence);
+        if (lookup == null) {
+            return;
+        }
         ErrorCode code = error.getCode();
-        needsNextValidator = needsNextValidator || (code != ErrorCode.NOT_FOUND && code != ErrorCode.PRUNED);
-        Evidence evidence = lookups.get(sequence);
-        if (evidence == null) {
-            return;
-        }
-        if (code == ErrorCode.PRUNED && evidence.errors == null) {
-            evidence.errors = new ErrorTally(ports::getCommittee, ports::getMillis);
-        }
-        if (code == ErrorCode.NOT_FOUND && hasRevocation) {
-            evidence.denyingValidators.set(validatorIndex);
-        }
-        if (tryDecidePruned(validatorIndex, sequence, error)) {
-            return;
-        }
-        if (countDenials(evidence) > ports.getCommittee().getFaultBound()) {
+        lastFailedIndex = validatorIndex;
+        lookup.query.recordError(validatorIndex, error);
+        lookup.needsResult |= code == ErrorCode.PRUNED;
+        if (!lookup.needsResult) {
             removeSequence(sequence);
-            listener.handleUnusedSequence(sequence);
-        } else if (evidence.errors == null && revocationOrdinal < 0) {
-            removeSequence(sequence);
+            if (code != ErrorCode.NOT_FOUND) {
+                leaveValidator(validatorIndex);
+            }
             listener.handleFailedLookup(sequence, error);
         } else if (code == ErrorCode.NOT_FOUND) {
             // The PRUNED may have been a lie.
@@ -305,28 +186,123 @@ final class ReceiptLookups implements GatewayConnection.Listener {
         }
     }
 
-    /** Records the answer if any validator has answered PRUNED, and returns whether that ends the lookup. */
-    private boolean tryDecidePruned(int answeringIndex, long sequence, ClientException error) {
-        Evidence evidence = lookups.get(sequence);
-        ErrorTally errors = evidence == null ? null : evidence.errors;
-        if (errors == null || !prunedLookups.recordError(answeringIndex, sequence, error)) {
-            return false;
-        }
-        errors.addError(answeringIndex, error);
-        if (error.getCode() == ErrorCode.PRUNED) {
-            prunedLookups.recordPrunedAnswer(answeringIndex, sequence, errors);
-        }
-        ClientException pruned = errors.findPrunedError();
-        if (pruned != null) {
-            removeSequence(sequence);
-            listener.handlePrunedReceipt(sequence, pruned);
-        }
-        return pruned != null;
+    @Override
+    public void handleEvent() {
+        listener.handleEvent();
     }
 
-    private long countDenials(Evidence evidence) {
-        return evidence.denyingValidators.stream()
-                .filter(ports.getDirectory()::hasValidator)
-                .count();
+    private boolean isIdle() {
+        return lookupsBySequence.isEmpty() && queuedSequences.isEmpty();
+    }
+
+    private void leaveValidator(int validatorIndex) {
+        if (validatorIndex == firstValidatorIndex) {
+            firstValidatorIndex = directory.findSuccessor(validatorIndex);
+        }
+        nextStartMillis = Math.max(nextStartMillis, ports.getMillis() + ROTATION_DELAY_MILLIS);
+    }
+
+    /** Discards all connections and answers. */
+    private void restartLookups() {
+        connectionsByIndex.values().forEach(LookupConnection::close);
+        connectionsByIndex.clear();
+        queuedSequences.addAll(lookupsBySequence.keySet());
+        lookupsBySequence.clear();
+        prunedQuery = null;
+    }
+
+    /** Returns when the next one expires. */
+    private long closeExpiredConnections(long nowMillis) {
+        long dueMillis = Long.MAX_VALUE;
+        for (LookupConnection connection : connectionsByIndex.values()) {
+            if (nowMillis >= connection.getExpiryMillis()) {
+                connection.close();
+            } else {
+                dueMillis = Math.min(dueMillis, connection.getExpiryMillis());
+            }
+        }
+        connectionsByIndex.values().removeIf(LookupConnection::isClosed);
+        return dueMillis;
+    }
+
+    /** Concurrent lookups use the same order, so that they share their connections. */
+    private List<Integer> listValidators() {
+        int primaryIndex = listener.getPrimaryIndex();
+        if (connectionsByIndex.isEmpty() && lookupsBySequence.isEmpty()) {
+            orderSeed = ports.getRandom().nextLong();
+        }
+        return directory.listValidators(ports.getIdentity().memberIndex(), new Random(orderSeed)).stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(index -> index != firstValidatorIndex)
+                        .thenComparing(index -> index != primaryIndex))
+                .toList();
+    }
+
+    private final class Lookup implements QuorumQuery.Transport {
+        final long sequence;
+        final QuorumQuery<Receipt, Receipt> query;
+        /** If false, the first error drops the lookup. */
+        boolean needsResult;
+
+        Lookup(long sequence) {
+            this.sequence = sequence;
+            Committee committee = directory.getCommittee();
+            query = new QuorumQuery<>(
+                    committee,
+                    listValidators(),
+                    CompletionRule.acceptFirstReply(
+                            revocationOrdinal < 0 ? committee.getQuorumSize() : committee.getFaultBound() + 1),
+                    SCHEDULE,
+                    this,
+                    ports::getMillis);
+            needsResult = revocationOrdinal >= 0 || prunedQuery != null;
+            if (prunedQuery != null) {
+                query.continueSeries(prunedQuery);
+            }
+        }
+
+        /** Any call of the listener may remove lookups. */
+        boolean isActive() {
+            return equals(lookupsBySequence.get(sequence));
+        }
+
+        void reportResult() {
+            if (!isActive() || !(query.findResult() instanceof QueryResult.Failure<Receipt> failure)) {
+                return;
+            }
+            removeSequence(sequence);
+            boolean isAbsent = failure instanceof QueryResult.Absent;
+            if (failure.error().isPrunedAtQuorum()) {
+                prunedQuery = query;
+                listener.handlePrunedReceipt(sequence, failure.error());
+            } else if (isAbsent && revocationOrdinal >= 0) {
+                listener.handleUnusedSequence(sequence);
+            } else if (isAbsent || !needsResult) {
+                listener.handleFailedLookup(sequence, failure.error());
+            } else {
+                queuedSequences.add(sequence);
+                nextStartMillis = ports.getMillis() + RETRY_DELAY_MILLIS;
+            }
+        }
+
+        @Override
+        public boolean trySendRequest(int validatorIndex) {
+            if (!isActive()) {
+                return false;
+            }
+            LookupConnection connection = connectionsByIndex.get(validatorIndex);
+            if (connection == null || connection.isClosed()) {
+                connection = new LookupConnection(ports, validatorIndex, revocationOrdinal, ReceiptLookups.this);
+                connectionsByIndex.put(validatorIndex, connection);
+            }
+            return connection.tryRequestReceipt(sequence);
+        }
+
+        @Override
+        public void abortRequest(int validatorIndex) {
+            LookupConnection connection = connectionsByIndex.get(validatorIndex);
+            if (connection != null) {
+                connection.abortRequest(sequence);
+            }
+        }
     }
 }

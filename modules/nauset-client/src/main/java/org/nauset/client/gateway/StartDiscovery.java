@@ -1,9 +1,6 @@
 package org.nauset.client.gateway;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -11,22 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.client.internal.query.CompletionRule;
+import org.nauset.client.internal.query.QueryRunner;
+import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.genesis.Committee;
@@ -39,64 +32,34 @@ import org.nauset.protocol.grpc.NausetGrpc;
  * Derives a gateway's start from validators of which f may lie. Of a quorum's hints, the (f + 1)-th highest is at most
  * an honest one, so it skips nothing. A higher number counts as final with a verified receipt, or the claims of f + 1 validators.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // The callbacks queue both results and failures.
-final class StartDiscovery implements AutoCloseable {
+final class StartDiscovery {
     private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(2);
-    private static final long RETRY_DELAY_MILLIS = 250;
-    private static final Duration FAILED_SCAN_DELAY = Duration.ofMillis(20);
+    private static final long SCAN_INTERVAL_MILLIS = 20;
     /** Parallel GetReceipt calls; below the validators' limit of streams per connection. */
     private static final int SCAN_BATCH_SIZE = 8;
-    /** After this time without a finished batch, the scan retries one more failed validator. */
-    private static final long SCAN_HEDGE_MILLIS = 100;
 
     private final ClientContext context;
     private final Credentials credentials;
+    private final QueryRunner runner;
     private final Committee committee;
-    private final long deadlineNanos;
-    private final ErrorTally errors;
-    private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
-    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    private final Map<Integer, Hint> hintsByIndex = new HashMap<>();
+    /** From the lowest open number. Event loops add those whose receipts they have verified. */
+    private final NavigableSet<Long> finalSequences = new ConcurrentSkipListSet<>();
 
-    private static final class Hint {
-        final ValidatorConnection connection;
-        final GatewayStatus status;
-
-        /** From the lowest open number. Empty if the validator has no gap, or is too old to list its final numbers. */
-        final BitSet finalOffsets;
-
-        /** How long the scan has waited for this validator. */
-        long scanNanos;
-
-        /** The number that the scan asks it for next. */
-        long scanSequence;
-
-        /** True once a lookup has failed, or the scan has reached its end. */
-        boolean hasFailed;
-
-        Hint(ValidatorConnection connection, GatewayStatus status) {
-            this.connection = connection;
-            this.status = status;
-            finalOffsets = BitSet.valueOf(status.getFinalSequences().asReadOnlyByteBuffer());
-        }
-
+    /** @param finalOffsets from the validator's lowest open number */
+    private record Hint(GatewayStatus status, BitSet finalOffsets) {
         boolean claimsFinal(long sequence) {
             long offset = sequence - Math.max(0, status.getLowestOpenSequence());
             return offset < 0 || (offset < finalOffsets.length() && finalOffsets.get((int) offset));
         }
     }
 
-    private record Reply(ValidatorConnection connection, CompletableFuture<GatewayStatus> status) {}
-
-    private record ScanBatch(
-            Hint source, List<Long> candidates, List<CompletableFuture<Long>> lookups, long durationNanos) {}
-
-    StartDiscovery(ClientContext context, Credentials credentials, Committee committee, long deadlineNanos) {
+    StartDiscovery(ClientContext context, Credentials credentials, QueryRunner runner) {
         credentials.checkRole(CallerRole.GATEWAY);
         this.context = context;
         this.credentials = credentials;
-        this.committee = committee;
-        this.deadlineNanos = deadlineNanos;
-        errors = new ErrorTally(context::getCommittee);
+        this.runner = runner;
+        committee = runner.getCommittee();
     }
 
     GatewayStart discoverStart() {
@@ -112,10 +75,9 @@ final class StartDiscovery implements AutoCloseable {
                         .contains(credentials.getCaller().toIdentity())
                 ? 0
                 : 1;
-        NavigableSet<Long> finalSequences =
-                findFinalSequences(hints, openSequence, nextOrdinal - enrolmentCount - openSequence, nextOrdinal);
-        addProvenHints(hints, openSequence, finalSequences);
-        long nextSequence = findNextSequence(openSequence, finalSequences);
+        findFinalSequences(openSequence, nextOrdinal - enrolmentCount - openSequence);
+        proveHighestClaims(findNextSequence(openSequence));
+        long nextSequence = findNextSequence(openSequence);
         Set<Long> gaps = LongStream.range(openSequence, nextSequence)
                 .filter(sequence -> !finalSequences.contains(sequence))
                 .boxed()
@@ -123,61 +85,28 @@ final class StartDiscovery implements AutoCloseable {
         return new GatewayStart(nextOrdinal, nextSequence, Map.of(), gaps);
     }
 
-    @Override
-    public void close() {
-        connections.values().forEach(ValidatorConnection::close);
-    }
-
     private List<Hint> collectHints() {
-        List<Hint> hints = new ArrayList<>();
-        Queue<Integer> unaskedValidators = new ArrayDeque<>(context.listValidators(credentials));
-        long askNanos = System.nanoTime();
-        while (hints.size() < committee.getQuorumSize()) {
-            if (deadlineNanos - System.nanoTime() <= 0
-                    || errors.findConclusiveError() != null
-                    || Thread.currentThread().isInterrupted()) {
-                throw errors.createFailure("replyCount=%s within the timeout; expected quorumSize=%s"
-                        .formatted(hints.size(), committee.getQuorumSize()));
-            }
-            if (System.nanoTime() - askNanos >= 0) {
-                unaskedValidators.forEach(this::requestHint);
-                unaskedValidators.clear();
-                askNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS);
-            }
-            Reply reply = pollQueue(replies, RETRY_DELAY_MILLIS);
-            if (context.getCommittee().epoch() != committee.epoch()) {
-                throw new ClientException(ErrorCode.UNAVAILABLE, "epoch=" + committee.epoch() + " has ended");
-            }
-            if (reply != null) {
-                try {
-                    hints.add(new Hint(reply.connection(), ClientException.joinCall(reply.status())));
-                } catch (ClientException error) {
-                    reply.connection().close();
-                    errors.addError(reply.connection().getValidatorIndex(), error);
-                    unaskedValidators.add(reply.connection().getValidatorIndex());
-                }
-            }
-        }
-        return hints;
+        return runner.<Hint, List<Hint>>runQuery(
+                this::requestHint,
+                CompletionRule.combineQuorum(committee, (validatorIndex, hint) -> {
+                    hintsByIndex.put(validatorIndex, hint);
+                    return hintsByIndex.size() < committee.getQuorumSize() ? null : List.copyOf(hintsByIndex.values());
+                }),
+                QuerySchedule.createBroadcast(QuerySchedule.NEVER, Integer.MAX_VALUE),
+                () -> "replyCount=%s within the timeout; expected quorumSize=%s"
+                        .formatted(hintsByIndex.size(), committee.getQuorumSize()));
     }
 
-    private void requestHint(int validatorIndex) {
-        ValidatorConnection connection = context.openConnection(credentials, validatorIndex, context.selectEventLoop());
-        connections.put(validatorIndex, connection);
-        CompletableFuture<GatewayStatus> status = connection.callUnary(
-                NausetGrpc.getGetGatewayStatusMethod(),
-                GetGatewayStatusRequest.newBuilder().setListFinalSequences(true).build(),
-                Duration.ofNanos(deadlineNanos - System.nanoTime()));
-        status.whenComplete((result, failure) -> replies.add(new Reply(connection, status)));
-    }
-
-    private static <T> @Nullable T pollQueue(BlockingQueue<T> queue, long timeoutMillis) {
-        try {
-            return queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            return null;
-        }
+    private CompletableFuture<Hint> requestHint(ValidatorConnection connection) {
+        return connection
+                .callUnary(
+                        NausetGrpc.getGetGatewayStatusMethod(),
+                        GetGatewayStatusRequest.newBuilder()
+                                .setListFinalSequences(true)
+                                .build(),
+                        runner.computeRemainingTime())
+                .thenApply(status -> new Hint(
+                        status, BitSet.valueOf(status.getFinalSequences().asReadOnlyByteBuffer())));
     }
 
     private long selectHint(List<Hint> hints, Function<GatewayStatus, Long> field) {
@@ -189,151 +118,66 @@ final class StartDiscovery implements AutoCloseable {
     }
 
     /** Finds expectedCount final sequence numbers from openSequence upward: those that f + 1 validators list, and then by receipts. */
-    private NavigableSet<Long> findFinalSequences(
-            List<Hint> hints, long openSequence, long expectedCount, long nextOrdinal) {
-        long endSequence = openSequence
-                + (expectedCount <= 0
-                        ? 0
-                        : expectedCount + committee.parameters().sequenceWindow());
-        NavigableSet<Long> sequences = LongStream.range(openSequence, endSequence)
-                .filter(sequence -> hints.stream()
+    private void findFinalSequences(long openSequence, long expectedCount) {
+        if (expectedCount <= 0) {
+            return;
+        }
+        long endSequence = openSequence + expectedCount + committee.parameters().sequenceWindow();
+        addConfirmedClaims(openSequence, endSequence);
+        if (finalSequences.size() >= expectedCount) {
+            return;
+        }
+        runner.<Hint, Set<Long>>runQuery(
+                connection -> requestHint(connection)
+                        .thenCompose(hint -> proveSequences(
+                                        connection,
+                                        LongStream.range(openSequence, endSequence)
+                                                .filter(sequence -> hint.claimsFinal(sequence)
+                                                        && !finalSequences.contains(sequence))
+                                                .limit(SCAN_BATCH_SIZE))
+                                .thenApply(ended -> hint)),
+                CompletionRule.combineQuorum(committee, (validatorIndex, hint) -> {
+                    if (!hint.equals(hintsByIndex.put(validatorIndex, hint))) {
+                        addConfirmedClaims(openSequence, endSequence);
+                    }
+                    return finalSequences.size() < expectedCount ? null : finalSequences;
+                }),
+                QuerySchedule.createBroadcast(SCAN_INTERVAL_MILLIS, Integer.MAX_VALUE),
+                () -> "missingReceiptCount=%s above the gateway's lowest gap within the timeout"
+                        .formatted(expectedCount - finalSequences.size()));
+    }
+
+    private void addConfirmedClaims(long openSequence, long endSequence) {
+        LongStream.range(openSequence, endSequence)
+                .filter(sequence -> hintsByIndex.values().stream()
                                 .filter(hint -> hint.claimsFinal(sequence))
                                 .count()
                         > committee.getFaultBound())
-                .boxed()
-                .collect(Collectors.toCollection(TreeSet::new));
-        List<Hint> idleSources = new ArrayList<>(hints);
-        idleSources.removeIf(hint -> hint.status.getNextOrdinal() < nextOrdinal);
-        BlockingQueue<ScanBatch> finishedBatches = new LinkedBlockingQueue<>();
-        Hint retriedSource = null;
-        while (sequences.size() < expectedCount) {
-            checkDeadline(expectedCount - sequences.size());
-            List<Hint> sources = new ArrayList<>(idleSources);
-            sources.removeIf(hint -> hint.hasFailed);
-            if (retriedSource == null && sources.size() < idleSources.size()) {
-                // Equal shares of the time keep validators that deny their receipts from using up the timeout.
-                retriedSource = idleSources.stream()
-                        .filter(hint -> hint.hasFailed)
-                        .min(Comparator.comparingLong(hint -> hint.scanNanos))
-                        .orElseThrow();
-                sources.add(retriedSource);
-            }
-            for (Hint source : sources) {
-                idleSources.remove(source);
-                List<Long> candidates = LongStream.range(Math.max(openSequence, source.scanSequence), endSequence)
-                        .filter(sequence -> !sequences.contains(sequence)
-                                && (source.finalOffsets.isEmpty() || source.claimsFinal(sequence)))
-                        .limit(SCAN_BATCH_SIZE)
-                        .boxed()
-                        .toList();
-                startBatch(hints, source, candidates).thenAccept(finishedBatches::add);
-            }
-            ScanBatch batch = pollQueue(finishedBatches, SCAN_HEDGE_MILLIS);
-            if (batch == null || batch.source().equals(retriedSource)) {
-                retriedSource = null;
-            }
-            if (batch != null) {
-                finishBatch(batch, openSequence, sequences);
-                idleSources.add(batch.source());
-            }
-        }
-        return sequences;
-    }
-
-    /** Completes once all lookups have ended. */
-    private CompletableFuture<ScanBatch> startBatch(List<Hint> hints, Hint source, List<Long> candidates) {
-        long startNanos = System.nanoTime();
-        List<CompletableFuture<Long>> lookups = candidates.stream()
-                .map(candidate -> proveFinal(source, candidate)
-                        .exceptionallyCompose(failure -> isPruned(failure)
-                                ? confirmPruned(hints, candidate)
-                                : CompletableFuture.failedFuture(failure)))
-                .toList();
-        return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
-                .handle((result, failure) ->
-                        new ScanBatch(source, candidates, lookups, System.nanoTime() - startNanos));
-    }
-
-    private static void finishBatch(ScanBatch batch, long openSequence, Set<Long> sequences) {
-        Hint source = batch.source();
-        List<Long> candidates = batch.candidates();
-        source.scanNanos += batch.durationNanos();
-        if (addFinalSequences(batch.lookups(), sequences) && !candidates.isEmpty()) {
-            source.scanSequence = candidates.get(candidates.size() - 1) + 1;
-        } else {
-            source.scanSequence = candidates.isEmpty() ? openSequence : candidates.get(0);
-            source.hasFailed = true;
-            source.scanNanos += PROOF_TIMEOUT.toNanos();
-            Uninterruptibles.sleepUninterruptibly(FAILED_SCAN_DELAY);
-        }
+                .forEach(finalSequences::add);
     }
 
     /** A block that the last process saw may be known to only one of the honest validators that replied. */
-    private void addProvenHints(List<Hint> hints, long openSequence, NavigableSet<Long> finalSequences) {
-        long nextSequence = findNextSequence(openSequence, finalSequences);
-        List<CompletableFuture<Long>> lookups = hints.stream()
-                .flatMap(hint -> LongStream.of(0, hint.finalOffsets.length())
+    private void proveHighestClaims(long nextSequence) {
+        List<CompletableFuture<Void>> proofs = new ArrayList<>();
+        hintsByIndex.forEach((validatorIndex, hint) -> proofs.add(proveSequences(
+                runner.getConnection(validatorIndex),
+                LongStream.of(0, hint.finalOffsets.length())
                         .distinct()
-                        .map(endOffset -> hint.status.getLowestOpenSequence() + endOffset)
-                        .filter(endSequence -> endSequence > nextSequence)
-                        .mapToObj(endSequence -> proveFinal(hint, endSequence - 1)))
-                .toList();
-        addFinalSequences(lookups, finalSequences);
+                        .map(endOffset -> hint.status.getLowestOpenSequence() + endOffset - 1)
+                        .filter(sequence -> sequence >= nextSequence))));
+        proofs.forEach(CompletableFuture::join);
     }
 
-    private static long findNextSequence(long openSequence, NavigableSet<Long> finalSequences) {
+    private long findNextSequence(long openSequence) {
         return finalSequences.isEmpty() ? openSequence : finalSequences.last() + 1;
     }
 
-    /** Completes with sequence if the validator has its receipt. */
-    private CompletableFuture<Long> proveFinal(Hint hint, long sequence) {
-        return hint.connection
-                .requestReceipt(context, credentials.getClientId(), sequence, PROOF_TIMEOUT)
-                .thenApply(receipt -> sequence);
-    }
-
-    /** An honest validator answers PRUNED only for a final number. Fails with NOT_FOUND unless f + 1 validators do. */
-    private CompletableFuture<Long> confirmPruned(List<Hint> hints, long sequence) {
-        CompletableFuture<Long> result = new CompletableFuture<>();
-        AtomicInteger prunedCount = new AtomicInteger();
-        AtomicInteger openCount = new AtomicInteger(hints.size());
-        for (Hint hint : hints) {
-            proveFinal(hint, sequence).whenComplete((proven, failure) -> {
-                if (failure == null
-                        || (isPruned(failure) && prunedCount.incrementAndGet() > committee.getFaultBound())) {
-                    result.complete(sequence);
-                }
-                if (openCount.decrementAndGet() == 0) {
-                    result.completeExceptionally(
-                            new ClientException(ErrorCode.NOT_FOUND, "sequence=" + sequence + " has no receipt"));
-                }
-            });
-        }
-        return result;
-    }
-
-    private static boolean isPruned(Throwable failure) {
-        return Throwables.getRootCause(failure) instanceof ClientException error && error.getCode() == ErrorCode.PRUNED;
-    }
-
-    /** Returns false if a lookup failed with another error than NOT_FOUND. */
-    private static boolean addFinalSequences(List<CompletableFuture<Long>> lookups, Set<Long> sequences) {
-        boolean isResponsive = true;
-        for (CompletableFuture<Long> lookup : lookups) {
-            try {
-                sequences.add(ClientException.joinCall(lookup));
-            } catch (ClientException error) {
-                isResponsive &= error.getCode() == ErrorCode.NOT_FOUND;
-            }
-        }
-        return isResponsive;
-    }
-
-    private void checkDeadline(long missingCount) {
-        if (deadlineNanos - System.nanoTime() <= 0 || Thread.currentThread().isInterrupted()) {
-            throw new ClientException(
-                    ErrorCode.UNAVAILABLE,
-                    "missingReceiptCount=" + missingCount + " above the gateway's lowest gap within the timeout");
-        }
+    /** Adds those of sequences to finalSequences whose receipts the validator supplies. Completes once all lookups have ended. */
+    private CompletableFuture<Void> proveSequences(ValidatorConnection connection, LongStream sequences) {
+        return CompletableFuture.allOf(sequences
+                .mapToObj(sequence -> connection
+                        .requestReceipt(context, credentials.getClientId(), sequence, PROOF_TIMEOUT)
+                        .handle((receipt, failure) -> failure == null && finalSequences.add(sequence)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -106,9 +106,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private final AtomicInteger lookupCount = new AtomicInteger();
 
     /** False for a validator of an earlier release. */
-    public volatile boolean listsFinalSequences = true;
-
-    /** False for a validator of an earlier release. */
     public volatile boolean provesFreshness = true;
 
     /** Unless null, the answer to every ProveFreshness call. */
@@ -385,7 +382,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                                 .setNextOrdinal(findCaller().nextOrdinal + offset)
                                                 .setIsRevoked(findCaller().isRevoked || offset > 0)
                                                 .setFinalSequences(
-                                                        listsFinalSequences && request.getListFinalSequences()
+                                                        request.getListFinalSequences()
                                                                 ? encodeFinalSequences()
                                                                 : ByteString.EMPTY)
                                                 .setContestedEndOrdinal(contestedEndOrdinal)
@@ -463,6 +460,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     .setEpoch(epochProofs.size())
                     .setValidatorIndex(validatorIndex)
                     .setPhase(ValidatorStatus.Phase.ACTIVE)
+                    .setRole(ValidatorStatus.Role.VOTING)
                     .setFirstRetainedPosition(firstRetainedPosition)
                     .setCertifiedHeight(
                             blocks.isEmpty() ? 0 : blocks.get(blocks.size() - 1).getHeight())

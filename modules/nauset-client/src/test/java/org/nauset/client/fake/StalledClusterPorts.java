@@ -95,11 +95,6 @@ public class StalledClusterPorts implements GatewayPorts {
     }
 
     @Override
-    public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
-        throw new IllegalStateException("every validator implements ProveFreshness, so no gateway may ask a quorum");
-    }
-
-    @Override
     public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
         return CompletableFuture.completedFuture(unsignedEnvelopes);
     }

@@ -8,8 +8,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Outcome.Status;
 
@@ -45,11 +43,9 @@ class FreshnessTest {
         assertOnlyTheEarlierPaymentConflicts();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void worksWithValidatorsOfEarlierReleases(int earlierCount) {
-        cluster.getValidators().subList(0, earlierCount).forEach(validator -> validator.provesFreshness = false);
-
+    @Test
+    void asksAnotherValidatorIfItsOwnRefusesTheProof() {
+        cluster.getValidator(0).provesFreshness = false;
         assertOnlyTheEarlierPaymentConflicts();
     }
 

@@ -3,6 +3,7 @@ package org.nauset.client.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.client.ClientException;
 import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Outcome.Status;
@@ -169,7 +170,7 @@ class GatewayHistoryTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
-    void reportsPrunedOnlyWithAQuorumOfSuchAnswers(long nextOrdinal) {
+    void givesUpOnlyAfterAQuorumHasAnsweredPruned(long nextOrdinal) {
         addPayments(0, 1);
         ports.setFault(Fault.PRUNED, 0, 10);
         ports.setFault(Fault.DOWN, 10, 16);
@@ -180,7 +181,8 @@ class GatewayHistoryTest {
         assertThat(submission.outcome()).isNotDone();
 
         ports.setFault(Fault.PRUNED, 10, 11);
-        assertThatThrownBy(() -> runForStatuses(List.of(submission))).hasMessageContaining("PRUNED");
+        assertThatThrownBy(() -> runForStatuses(List.of(submission)))
+                .hasMessageContainingAll("UNAVAILABLE:", "validatorIndexes=[11, 12, 13, 14, 15]");
     }
 
     @Test
@@ -213,7 +215,7 @@ class GatewayHistoryTest {
 
         ports.runUntil(timeoutSeconds * 1000);
 
-        assertPruned(submissions);
+        assertDeleted(submissions, fault);
         assertThat(ports.getConnectionCount()).isLessThanOrEqualTo(8);
     }
 
@@ -227,7 +229,7 @@ class GatewayHistoryTest {
 
         ports.runUntil(90_000);
 
-        assertPruned(gateway.getResumedSubmissions());
+        assertDeleted(gateway.getResumedSubmissions(), Fault.PRUNED);
     }
 
     /** The others have answered PRUNED long before the archive gets the numbers that fail. */
@@ -280,8 +282,7 @@ class GatewayHistoryTest {
 
         ports.runUntil(200_000);
 
-        assertThat(gateway.waitForTermination())
-                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+        assertThat(gateway.waitForTermination()).isCompletedWithValueMatching(GatewayHistoryTest::isPrunedOnlyAtQuorum);
     }
 
     @ParameterizedTest
@@ -294,14 +295,12 @@ class GatewayHistoryTest {
 
         ports.runUntil(60_000);
 
-        assertThat(gateway.waitForTermination())
-                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+        assertThat(gateway.waitForTermination()).isCompletedWithValueMatching(GatewayHistoryTest::isPrunedOnlyAtQuorum);
         assertThat(ports.getConnectionCount()).isZero();
     }
 
     /** A quorum has answered after 2 to 3 s. */
     @Test
-    @ExpectedToFail("a stream that was opened before the quorum is repeated, which takes a second timeout")
     void waitsOneTimeoutForAFrozenValidatorAfterAQuorumHasAnsweredPruned() {
         addPayments(0, 1);
         ports.setFault(Fault.PRUNED, 0, 16);
@@ -312,8 +311,7 @@ class GatewayHistoryTest {
         assertThat(gateway.waitForTermination()).isNotDone();
         ports.runUntil(13_000);
 
-        assertThat(gateway.waitForTermination())
-                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+        assertThat(gateway.waitForTermination()).isCompletedWithValueMatching(GatewayHistoryTest::isPrunedOnlyAtQuorum);
     }
 
     @Test
@@ -404,8 +402,7 @@ class GatewayHistoryTest {
             ports.runUntil(ports.getMillis() + 100_000);
         }
 
-        assertThat(gateway.waitForTermination())
-                .isCompletedWithValueMatching(reason -> reason.getCode() == ErrorCode.PRUNED);
+        assertThat(gateway.waitForTermination()).isCompletedWithValueMatching(GatewayHistoryTest::isPrunedOnlyAtQuorum);
     }
 
     /** In some of the cases, the liars are the first two validators that the search asks. */
@@ -543,14 +540,28 @@ class GatewayHistoryTest {
                 .toList();
     }
 
-    private static void assertPruned(List<Submission> submissions) {
+    private static boolean isPrunedOnlyAtQuorum(ClientException error) {
+        return error.isPrunedAtQuorum() && error.getCode() == ErrorCode.UNAVAILABLE;
+    }
+
+    /** The code is PRUNED only for the numbers for which the validators with fault have answered. */
+    private static void assertDeleted(List<Submission> submissions, Fault fault) {
         assertThat(submissions.stream()
                         .filter(submission -> !submission.outcome().isDone())
                         .count())
                 .isZero();
-        assertThat(submissions)
-                .allSatisfy(submission ->
-                        assertThatThrownBy(submission.outcome()::join).hasMessageContaining("PRUNED:"));
+        for (Submission submission : submissions) {
+            ClientException error = (ClientException) submission
+                    .outcome()
+                    .handle((outcome, failure) -> Throwables.getRootCause(failure))
+                    .join();
+            assertThat(error.isPrunedAtQuorum()).isTrue();
+            if (fault != Fault.FAILING_ODD_LOOKUPS || submission.sequence() % 2 == 1) {
+                boolean hasAnswered = Set.of(Fault.PRUNED, Fault.EXAGGERATING, Fault.SLOW_DENYING)
+                        .contains(fault);
+                assertThat(error.getCode()).isEqualTo(hasAnswered ? ErrorCode.PRUNED : ErrorCode.UNAVAILABLE);
+            }
+        }
     }
 
     private Gateway openGateway(GatewayStart start) {

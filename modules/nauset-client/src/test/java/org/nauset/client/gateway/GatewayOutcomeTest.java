@@ -159,7 +159,6 @@ class GatewayOutcomeTest {
     @Test
     void discoversAGapBelowAPrunedReceipt() {
         submitAndPrune(0, 2);
-        cluster.getValidators().forEach(validator -> validator.listsFinalSequences = false);
 
         assertThat(discoverStart()).isEqualTo(new GatewayStart(2, 3, Map.of(), Set.of(1L)));
     }
@@ -201,7 +200,7 @@ class GatewayOutcomeTest {
     }
 
     @Test
-    void reportsAPrunedStartAlthoughOneValidatorWithholdsItsAnswer() {
+    void namesTheValidatorThatWithholdsItsStart() {
         submitAndPrune(0);
         cluster.getValidator(0).setFirstRetainedPosition(0);
         cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
@@ -209,7 +208,8 @@ class GatewayOutcomeTest {
                 0, GatewaySettings.DEFAULTS, new GatewayStart(0, 1, Map.of(), Set.of()), receipt -> {});
 
         assertThatThrownBy(() -> FakeCluster.waitForOutcome(gateway.submit(Bytes.EMPTY)))
-                .hasMessageStartingWith("PRUNED");
+                .hasMessageStartingWith("UNAVAILABLE")
+                .hasMessageContaining("validatorIndexes=[0] have not answered");
     }
 
     @Test

@@ -274,12 +274,8 @@ class GatewayTest {
                 .filter(sequence -> sequence != 3)
                 .boxed()
                 .collect(Collectors.toSet());
-        for (boolean listsFinalSequences : List.of(true, false)) {
-            cluster.getValidators().forEach(validator -> validator.listsFinalSequences = listsFinalSequences);
-            assertThat(GatewayStart.discover(
-                            cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT))
-                    .isEqualTo(new GatewayStart(4, 21, Map.of(), gaps));
-        }
+        assertThat(GatewayStart.discover(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT))
+                .isEqualTo(new GatewayStart(4, 21, Map.of(), gaps));
     }
 
     @Test

@@ -151,30 +151,44 @@ class EntryReaderTest {
     }
 
     @Test
-    void reportsAPrunedPositionAlthoughItsSourceIsSilent() {
+    void reportsAPositionThatEveryValidatorHasDeleted() {
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(10));
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+        }
+    }
+
+    @Test
+    void namesASilentSourceThatMayHoldAPosition() {
         cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(10));
         cluster.getValidator(0).setBehavior(Behavior.SILENT);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
-            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining("validatorIndexes=[0] have not answered");
         }
     }
 
     @Test
-    void reportsAPrunedPositionAlthoughOneValidatorWithholdsItsAnswer() {
+    void namesAValidatorThatWithholdsAPosition() {
         cluster.getValidators().subList(1, 4).forEach(validator -> validator.setFirstRetainedPosition(10));
         cluster.getValidator(0).setBehavior(Behavior.WITHHOLD);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
-            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining("validatorIndexes=[0] have not answered");
         }
     }
 
     @Test
-    void reportsAPrunedPositionAlthoughOneValidatorSendsItByteByByte() {
+    void namesAValidatorThatSendsAPositionByteByByte() {
         cluster.getLedger().certifiesEmptyBlocks = true;
         cluster.getValidators().subList(1, 4).forEach(validator -> validator.setFirstRetainedPosition(10));
         cluster.getValidator(0).slowChunkBytes = 1;
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
-            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining("validatorIndexes=[0] have not answered");
         }
     }
 
@@ -196,7 +210,7 @@ class EntryReaderTest {
     }
 
     @Test
-    void reportsAPrunedPositionAlthoughTwoValidatorsWithholdTheirAnswers() throws IOException {
+    void namesTwoValidatorsThatWithholdAPosition() throws IOException {
         try (FakeCluster largeCluster = new FakeCluster(7, 1)) {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(largeCluster.openGateway(0), 0, 1));
             largeCluster.getValidators().subList(0, 2).forEach(validator -> validator.setBehavior(Behavior.WITHHOLD));
@@ -204,13 +218,15 @@ class EntryReaderTest {
 
             try (EntryReader reader =
                     EntryReader.open(largeCluster.getContext(), largeCluster.getReaderCredentials(), 0)) {
-                assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+                assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                        .hasMessageStartingWith("UNAVAILABLE")
+                        .hasMessageContaining("validatorIndexes=[0, 1] have not answered");
             }
         }
     }
 
     @Test
-    void reportsAPrunedPositionAlthoughTwoValidatorsLag() throws IOException {
+    void namesTwoValidatorsThatLagBehindADeletedPosition() throws IOException {
         try (FakeCluster largeCluster = new FakeCluster(7, 1)) {
             largeCluster.getValidators().subList(5, 7).forEach(validator -> validator.setBehavior(Behavior.CUT_OFF));
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(largeCluster.openGateway(0), 0, 1));
@@ -218,7 +234,9 @@ class EntryReaderTest {
 
             try (EntryReader reader =
                     EntryReader.open(largeCluster.getContext(), largeCluster.getReaderCredentials(), 0)) {
-                assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("PRUNED");
+                assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                        .hasMessageStartingWith("UNAVAILABLE")
+                        .hasMessageContaining("validatorIndexes=[5, 6] have not answered");
             }
         }
     }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.nauset.client.ClientException;
@@ -158,11 +157,6 @@ final class ModelGateway implements GatewayPorts {
     @Override
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
         return new ModelConnection(cluster, this, cluster.validators.get(validatorIndex), listener);
-    }
-
-    @Override
-    public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
-        throw new IllegalStateException("every validator implements ProveFreshness, so no gateway may ask a quorum");
     }
 
     @Override

@@ -2,9 +2,7 @@ package org.nauset.client.internal.routing;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.nauset.client.ClientException;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Committee;
@@ -40,9 +38,6 @@ public interface GatewayPorts {
     RandomGenerator getRandom();
 
     GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener);
-
-    /** Asks a quorum for a certified height that no block from before this call exceeds. Calls exactly one of the handlers. */
-    void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler);
 
     /** Results complete in the order of the calls, either at once or in a task. */
     CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes);

@@ -9,10 +9,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 /**
  * Finds a certified block that is newer than the check, whatever f validators say. The gateway's earlier entries are at or below
  * its height, and whatever the gateway signs afterwards is above. One validator can prove such a block, so the check asks one link,
- * and the others once that is late or refuses. Validators of earlier releases have no such proof, so a quorum is asked instead.
+ * and the others once that is late or refuses.
  */
 final class HistoryCheck {
-    private static final long QUORUM_RETRY_MILLIS = 1000;
 
     /** An honest validator's unit may never be ordered, as at the end of an epoch, so an unanswered request is repeated. */
     private static final long REPEAT_MILLIS = 2500;
@@ -31,10 +30,6 @@ final class HistoryCheck {
     /** True once a link has been late or has refused. */
     private boolean asksAllLinks;
 
-    /** Long.MAX_VALUE until a validator lacks the call, and while a quorum is being asked. */
-    private long quorumQueryMillis = Long.MAX_VALUE;
-
-    private boolean hasAskedQuorum;
     private long endHeight = -1;
     private @Nullable ClientException lastError;
 
@@ -66,9 +61,7 @@ final class HistoryCheck {
 
     /** Whether no link has a request that may still be answered in time. */
     boolean needsLink() {
-        return endHeight < 0
-                && !hasAskedQuorum
-                && requestMillis.keySet().stream().allMatch(link -> link.isProofLate);
+        return endHeight < 0 && requestMillis.keySet().stream().allMatch(link -> link.isProofLate);
     }
 
     ClientException createWaitError() {
@@ -83,11 +76,8 @@ final class HistoryCheck {
         if (endHeight >= 0) {
             return Long.MAX_VALUE;
         }
-        if (nowMillis >= quorumQueryMillis) {
-            askQuorum();
-        }
         asksAllLinks |= requestMillis.keySet().removeIf(link -> link.getState() == Link.State.CLOSED);
-        long dueMillis = quorumQueryMillis;
+        long dueMillis = Long.MAX_VALUE;
         for (Link link : pool.getLinks()) {
             Long sentMillis = requestMillis.get(link);
             if (sentMillis != null && nowMillis >= computeDeadlineMillis(link, sentMillis)) {
@@ -151,26 +141,9 @@ final class HistoryCheck {
         requestMillis.remove(link);
         asksAllLinks = true;
         lastError = error;
-        // With that version, honest validators have the call, and a liar must not cause a quorum of handshakes.
-        if (error.getCode() == ErrorCode.NOT_FOUND
-                && !ports.getCommittee().getRules().provesRecentHistory()) {
-            link.proofRetryMillis = nowMillis + GatewayConnection.STATUS_TIMEOUT_MILLIS;
-            quorumQueryMillis = hasAskedQuorum ? quorumQueryMillis : nowMillis;
-        } else {
-            link.window.startPause(error.getError(), ports.getRandom(), nowMillis);
-            link.proofRetryMillis = link.window.getPauseEndMillis();
-        }
+        link.window.startPause(error.getError(), ports.getRandom(), nowMillis);
+        link.proofRetryMillis = link.window.getPauseEndMillis();
         eventHandler.run();
-    }
-
-    private void askQuorum() {
-        hasAskedQuorum = true;
-        quorumQueryMillis = Long.MAX_VALUE;
-        ports.requestEndHeight(this::endCheck, error -> {
-            lastError = error;
-            quorumQueryMillis = ports.getMillis() + QUORUM_RETRY_MILLIS;
-            eventHandler.run();
-        });
     }
 
     private void endCheck(long height) {

@@ -2,38 +2,39 @@ package org.nauset.client.internal.routing;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.client.internal.transport.ErrorTally;
-import org.nauset.client.internal.transport.PauseDetector;
+import org.nauset.client.internal.query.CompletionRule;
+import org.nauset.client.internal.query.QueryResult;
+import org.nauset.client.internal.query.QuerySchedule;
+import org.nauset.client.internal.query.QuorumQuery;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.grpc.ErrorCode;
 
 /**
- * After a link has answered PRUNED, asks all validators for the receipts from one ordinal, over connections of its own, which
- * liars cannot hold as they can the links. It ends with {@link ErrorTally#findPrunedError}, or when the owner closes it. A
- * validator that has the receipts streams them meanwhile.
+ * After a link has answered PRUNED, runs a {@link QuorumQuery} for the receipts from the next ordinal, over connections of its own,
+ * which liars cannot hold as they can the links. A validator that has the receipts streams them until the owner closes the search.
  */
-final class RetentionSearch {
+final class RetentionSearch implements QuorumQuery.Transport {
     /** The time for another link to deliver, which is the usual case. */
     private static final long START_DELAY_MILLIS = 1000;
-    /** Between passes over the validators that have not answered PRUNED. */
-    private static final long PASS_DELAY_MILLIS = 1000;
-    /** After more than f validators have failed, the first PRUNED was probably a lie, so the next attempt backs off. */
+    /** After a query without a result, the first PRUNED was probably a lie, so the next query backs off. */
     private static final long MIN_RETRY_MILLIS = 10_000;
 
     private static final long MAX_RETRY_MILLIS = 3_600_000;
+
+    /** The streams of an idle gateway are silent, so a shorter hedge delay would let a false PRUNED cause many handshakes. */
+    private static final QuerySchedule SCHEDULE =
+            QuerySchedule.createHedged(QuorumQuery.ANSWER_TIMEOUT_MILLIS, QuorumQuery.ANSWER_TIMEOUT_MILLIS);
 
     /** Per validator and ordinal, what counts as progress: the parts of two messages of the largest size. */
     private static final int MAX_PART_COUNT = 4 * ApiMessages.TARGET_MESSAGE_BYTES / ValidatorConnection.PROGRESS_BYTES;
@@ -42,9 +43,8 @@ final class RetentionSearch {
     private final ReceiptSources sources;
     private final Consumer<List<Receipt>> receiptHandler;
     private final Runnable eventHandler;
-    private final ErrorTally errors;
-    private final Queue<Integer> unaskedValidators = new ArrayDeque<>();
-    private final List<Stream> streams = new ArrayList<>();
+    /** By validator index. Without a query, it has at most the stream that has supplied the last receipts. */
+    private final Map<Integer, Stream> streams = new TreeMap<>();
 
     /** The validators whose links have answered PRUNED for this ordinal. */
     private final BitSet reportingValidators = new BitSet();
@@ -55,12 +55,13 @@ final class RetentionSearch {
     /** By validator index, when the last part that counts arrived on its link. */
     private final Map<Integer, Long> linkProgressMillis = new HashMap<>();
 
-    private long nextPassMillis = Long.MAX_VALUE;
-    // Since the first pass of the present attempt began.
-    private int prunedCount;
-    private int failureCount;
-    /** The attempts that have found neither a receipt nor a quorum. */
+    private @Nullable QuorumQuery<Receipt, Receipt> query;
+    private int queryEpoch;
+    private long nextQueryMillis;
+    /** The queries in a row in which no honest validator has answered. */
     private int attemptCount;
+
+    private @Nullable ClientException prunedError;
 
     RetentionSearch(
             GatewayPorts ports, ReceiptSources sources, Consumer<List<Receipt>> receiptHandler, Runnable eventHandler) {
@@ -68,142 +69,131 @@ final class RetentionSearch {
         this.sources = sources;
         this.receiptHandler = receiptHandler;
         this.eventHandler = eventHandler;
-        errors = new ErrorTally(ports::getCommittee, ports::getMillis);
-        schedulePass();
+        nextQueryMillis = ports.getMillis() + START_DELAY_MILLIS;
     }
 
-    /** Each validator can end the backoff once. */
+    /** Each validator can end the backoff once, but none can interrupt a stream that supplies receipts. */
     void recordPrunedLink(int validatorIndex) {
-        if (!reportingValidators.get(validatorIndex)) {
-            reportingValidators.set(validatorIndex);
-            schedulePass();
+        if (!reportingValidators.get(validatorIndex) && streams.isEmpty()) {
+            nextQueryMillis = Math.min(nextQueryMillis, ports.getMillis() + START_DELAY_MILLIS);
         }
+        reportingValidators.set(validatorIndex);
     }
 
-    /** On a slow link, one message takes longer than any timeout. */
     void recordLinkProgress(int validatorIndex) {
         if (linkParts.add(validatorIndex, 1) < MAX_PART_COUNT) {
             linkProgressMillis.put(validatorIndex, ports.getMillis());
+            if (query != null) {
+                query.recordProgress(validatorIndex);
+            }
         }
     }
 
+    /** The end of the search, for which {@link ClientException#isPrunedAtQuorum} holds, or null. */
     @Nullable
     ClientException findPrunedError() {
-        return linkProgressMillis.keySet().stream().anyMatch(this::isLinkDelivering) ? null : errors.findPrunedError();
+        return prunedError;
     }
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
-        errors.recordStep();
-        errors.removeExpiredErrors();
-        for (Stream stream : List.copyOf(streams)) {
-            if (nowMillis >= stream.deadlineMillis) {
-                endStream(
-                        stream,
-                        new ClientException(
-                                ErrorCode.UNAVAILABLE,
-                                "validatorIndex=" + stream.validatorIndex + " delivers nothing"));
-            }
+        if (query == null
+                ? nowMillis >= nextQueryMillis
+                : queryEpoch != ports.getCommittee().epoch()) {
+            startQuery();
         }
-        if (streams.isEmpty() && unaskedValidators.isEmpty() && nowMillis >= nextPassMillis) {
-            startPass();
+        if (query == null) {
+            return nextQueryMillis;
         }
-        // A false PRUNED therefore costs few handshakes at a time.
-        while (countRecentStreams(nowMillis) < 2L * (prunedCount + 1) && !unaskedValidators.isEmpty()) {
-            streams.add(new Stream(unaskedValidators.remove(), nowMillis));
+        long dueMillis = query.runStep();
+        if (!(query.findResult() instanceof QueryResult.Failure<Receipt> failure)) {
+            return dueMillis;
         }
-        long dueMillis = streams.stream()
-                .mapToLong(stream -> stream.deadlineMillis)
-                .min()
-                .orElse(nextPassMillis);
-        return errors.hasPrunedQuorum()
-                ? Math.min(dueMillis, nowMillis + PauseDetector.STEP_INTERVAL_MILLIS)
-                : dueMillis;
+        prunedError = failure.error().isPrunedAtQuorum() ? failure.error() : null;
+        nextQueryMillis = nowMillis + drawRetryDelay(query);
+        close();
+        return nextQueryMillis;
     }
 
     void close() {
-        streams.forEach(stream -> stream.connection.close());
-        streams.clear();
-        unaskedValidators.clear();
+        List.copyOf(streams.keySet()).forEach(this::abortRequest);
+        query = null;
     }
 
-    /** Liars can keep their streams open for over an hour with the parts of one message. */
-    private long countRecentStreams(long nowMillis) {
-        return streams.stream()
-                .filter(stream -> nowMillis - stream.startMillis < ErrorTally.ANSWER_TIMEOUT_MILLIS)
-                .count();
+    @Override
+    public boolean trySendRequest(int validatorIndex) {
+        if (isLinkDelivering(validatorIndex)) {
+            return false;
+        }
+        streams.put(validatorIndex, new Stream(validatorIndex));
+        return true;
     }
 
+    @Override
+    public void abortRequest(int validatorIndex) {
+        Stream stream = streams.remove(validatorIndex);
+        if (stream != null) {
+            stream.connection.close();
+        }
+    }
+
+    /** If so, a second stream of the same receipts would halve the rate. */
     private boolean isLinkDelivering(int validatorIndex) {
-        return ports.getMillis() - linkProgressMillis.getOrDefault(validatorIndex, ClusterTiming.DISTANT_PAST)
-                < ErrorTally.ANSWER_TIMEOUT_MILLIS;
+        Long progressMillis = linkProgressMillis.get(validatorIndex);
+        return progressMillis != null && ports.getMillis() - progressMillis < QuorumQuery.RECONNECT_TIMEOUT_MILLIS;
     }
 
-    private void schedulePass() {
-        nextPassMillis = Math.min(nextPassMillis, ports.getMillis() + START_DELAY_MILLIS);
+    private long drawRetryDelay(QuorumQuery<?, ?> endedQuery) {
+        if (endedQuery.hasHonestPrunedAnswer()) {
+            return MIN_RETRY_MILLIS;
+        }
+        // Without a report for this ordinal, the gateway has passed the deleted receipts and is idle.
+        return reportingValidators.isEmpty()
+                ? MAX_RETRY_MILLIS
+                : Backoff.drawDelay(MIN_RETRY_MILLIS, attemptCount++, MAX_RETRY_MILLIS, ports.getRandom());
     }
 
-    private void startPass() {
-        nextPassMillis = ports.getMillis() + PASS_DELAY_MILLIS;
-        if (!errors.hasPrunedQuorum()) {
-            errors.clear();
-            prunedCount = 0;
-            failureCount = 0;
-        }
-        ports
-                .getDirectory()
-                .listValidators(
-                        ports.getIdentity().memberIndex(),
-                        new Random(ports.getRandom().nextLong()))
-                .stream()
-                .filter(index -> !isLinkDelivering(index) && (!errors.hasPrunedQuorum() || !errors.lacksData(index)))
-                .forEach(unaskedValidators::add);
-    }
-
-    private void endStream(Stream stream, ClientException error) {
-        streams.remove(stream);
-        stream.connection.close();
-        errors.addError(stream.validatorIndex, error);
-        if (error.getCode() == ErrorCode.PRUNED) {
-            prunedCount++;
-        } else if (++failureCount > ports.getCommittee().getFaultBound() + 2 * prunedCount) {
-            unaskedValidators.clear();
-        }
-        if (streams.isEmpty() && unaskedValidators.isEmpty()) {
-            nextPassMillis = ports.getMillis() + drawPassDelay();
-        }
-    }
-
-    private long drawPassDelay() {
-        if (errors.hasHonestPrunedAnswer()) {
-            return errors.hasPrunedQuorum() ? PASS_DELAY_MILLIS : MIN_RETRY_MILLIS;
-        }
-        return Backoff.drawDelay(MIN_RETRY_MILLIS, attemptCount++, MAX_RETRY_MILLIS, ports.getRandom());
+    private void startQuery() {
+        close();
+        ValidatorDirectory directory = ports.getDirectory();
+        // The reporting validators are responsive, and each answer adds two validators.
+        List<Integer> validators =
+                directory
+                        .listValidators(
+                                ports.getIdentity().memberIndex(),
+                                new Random(ports.getRandom().nextLong()))
+                        .stream()
+                        .sorted(Comparator.comparing(index -> !reportingValidators.get(index)))
+                        .toList();
+        queryEpoch = directory.getCommittee().epoch();
+        query = new QuorumQuery<>(
+                directory.getCommittee(),
+                validators,
+                CompletionRule.acceptFirstReply(Integer.MAX_VALUE),
+                SCHEDULE,
+                this,
+                ports::getMillis);
     }
 
     private final class Stream implements GatewayConnection.Listener {
         final int validatorIndex;
         final GatewayConnection connection;
-        final long startMillis;
-        long deadlineMillis;
 
-        Stream(int validatorIndex, long nowMillis) {
+        Stream(int validatorIndex) {
             this.validatorIndex = validatorIndex;
-            startMillis = nowMillis;
-            deadlineMillis = nowMillis + ErrorTally.ANSWER_TIMEOUT_MILLIS;
             connection = ports.openConnection(validatorIndex, this);
             connection.startReceipts(sources.getNextOrdinal());
         }
 
         @Override
-        public void handleConnected() {
-            deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
-        }
-
-        @Override
         public void handleStreamProgress() {
-            if (streamParts.add(validatorIndex, 1) < MAX_PART_COUNT) {
-                deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            if (streamParts.add(validatorIndex, 1) >= MAX_PART_COUNT) {
+                return;
+            }
+            if (query != null) {
+                query.recordProgress(validatorIndex);
+            } else {
+                nextQueryMillis = ports.getMillis() + QuorumQuery.ANSWER_TIMEOUT_MILLIS;
             }
         }
 
@@ -213,27 +203,30 @@ final class RetentionSearch {
                 return;
             }
             // The other answers concern an earlier ordinal.
-            streams.remove(this);
+            streams.remove(validatorIndex);
             close();
-            errors.clear();
             if (isLinkDelivering(validatorIndex)) {
-                // A second stream of the same receipts would halve the rate.
                 connection.close();
-                nextPassMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
             } else {
-                streams.add(this);
+                streams.put(validatorIndex, this);
             }
             linkParts.clear();
             streamParts.clear();
             reportingValidators.clear();
             attemptCount = 0;
-            deadlineMillis = ports.getMillis() + ErrorTally.ANSWER_TIMEOUT_MILLIS;
+            prunedError = null;
+            nextQueryMillis = ports.getMillis() + QuorumQuery.ANSWER_TIMEOUT_MILLIS;
             receiptHandler.accept(receipts);
         }
 
         @Override
         public void handleFailure(ClientException error) {
-            endStream(this, error);
+            abortRequest(validatorIndex);
+            if (query != null) {
+                query.recordError(validatorIndex, error);
+            } else {
+                nextQueryMillis = ports.getMillis() + START_DELAY_MILLIS;
+            }
             eventHandler.run();
         }
     }

@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.nauset.client.ClientContext;
-import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.epoch.EpochFollower;
-import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
@@ -27,8 +24,6 @@ import org.nauset.protocol.genesis.Genesis;
 public final class NetworkGatewayPorts implements GatewayPorts {
     /** 9,000 gateways then fetch a proof of 150 validators at 2.3 MB/s from each of 64. */
     private static final Duration MAX_EPOCH_FETCH_DELAY = Duration.ofSeconds(4);
-
-    private static final Duration END_QUERY_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClientContext context;
     private final EpochFollower epochs;
@@ -95,23 +90,6 @@ public final class NetworkGatewayPorts implements GatewayPorts {
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
         ValidatorConnection connection = epochs.openConnection(credentials, validatorIndex, eventLoop);
         return new GrpcGatewayConnection(context, connection, eventLoop, gatewayId, listener);
-    }
-
-    @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
-    public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
-        context.getEndQuery()
-                .findEndHeight(() -> EndPositionQuery.findEnd(context, credentials, END_QUERY_TIMEOUT)
-                        .height())
-                .whenCompleteAsync(
-                        (height, failure) -> {
-                            if (failure == null) {
-                                heightHandler.accept(height);
-                            } else {
-                                errorHandler.accept(GrpcGatewayConnection.convertFailure(failure));
-                            }
-                        },
-                        eventLoop);
     }
 
     @Override

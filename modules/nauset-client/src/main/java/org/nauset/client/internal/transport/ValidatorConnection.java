@@ -240,9 +240,6 @@ public final class ValidatorConnection implements AutoCloseable {
         if (status.isOk() && method.equals(NausetGrpc.getWatchReceiptsMethod())) {
             return ApiErrors.createError(ErrorCode.REVOKED, "the gateway is revoked, and has no further receipt");
         }
-        if (status.getCode() == Status.Code.UNIMPLEMENTED && method.equals(NausetGrpc.getProveFreshnessMethod())) {
-            return ApiErrors.createError(ErrorCode.NOT_FOUND, "this release does not implement ProveFreshness");
-        }
         Throwable cause = status.getCause();
         if (cause != null && Throwables.getRootCause(cause) instanceof CertificateException rejection) {
             return ApiErrors.createError(ErrorCode.BAD_SIGNATURE, String.valueOf(rejection.getMessage()));

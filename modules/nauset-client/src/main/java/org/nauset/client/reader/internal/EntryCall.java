@@ -6,7 +6,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -49,17 +48,16 @@ final class EntryCall {
 
     private @Nullable ClientException endError;
     private boolean isChunkRequested = true;
-    private boolean hasNewEntries;
     // Since the last chunk that counted as a delivery.
     private long receivedBytes;
     private long partCount;
 
     private boolean hasDelivered;
+    /** Since the last call of takeProgress. */
+    private boolean hasProgress;
+
     private boolean isPaused;
     private boolean isClosed;
-
-    /** When the call last began to wait for entries. */
-    private long waitStartNanos = System.nanoTime();
 
     /** Must run on eventLoop. No handler is called after {@link #close}. */
     EntryCall(
@@ -91,9 +89,11 @@ final class EntryCall {
         scheduleStep(() -> {});
     }
 
-    /** How long the validator has owed entries. */
-    long getSilenceMillis() {
-        return isChunkRequested ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNanos) : 0;
+    /** Whether entries have arrived since the last call, or the stream waits for this process instead of the validator. */
+    boolean takeProgress() {
+        boolean result = hasProgress || isPaused || !pendingBlocks.isEmpty() || !headerCheck.isDone();
+        hasProgress = false;
+        return result;
     }
 
     /** Whether the validator has sent a block, or some kilobytes of one. */
@@ -140,7 +140,6 @@ final class EntryCall {
                 && pendingBlocks.stream().mapToLong(PendingBlock::sizeBytes).sum() < MAX_PENDING_BYTES) {
             getResult(headerCheck);
             isChunkRequested = true;
-            waitStartNanos = hasNewEntries ? System.nanoTime() : waitStartNanos;
             call.request(1);
         }
     }
@@ -148,7 +147,7 @@ final class EntryCall {
     /** On a slow link, one chunk takes longer than any timeout. */
     private void recordPart() {
         if (++partCount <= MAX_PART_COUNT) {
-            waitStartNanos = System.nanoTime();
+            hasProgress = true;
             hasDelivered = true;
         }
     }
@@ -158,8 +157,8 @@ final class EntryCall {
         BlockAssembler.EncodedBlock encoded = assembler.addChunk(chunk);
         boolean isPartial = assembler.getCheckpoint() != null;
         receivedBytes += isPartial ? chunk.getEntries().size() : 0;
-        hasNewEntries = encoded != null || receivedBytes >= MIN_DELIVERY_BYTES;
-        if (hasNewEntries) {
+        if (encoded != null || receivedBytes >= MIN_DELIVERY_BYTES) {
+            hasProgress = true;
             receivedBytes = 0;
             partCount = 0;
             hasDelivered = true;

@@ -49,6 +49,7 @@ public final class ReaderDriver implements AutoCloseable {
 
     // Only the event loop uses these fields.
     private final SourceSelector selector;
+    private final PositionSearch search;
     private final ErrorTally errors;
     private ValidatorDirectory directory;
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
@@ -78,7 +79,7 @@ public final class ReaderDriver implements AutoCloseable {
         eventLoop = context.selectEventLoop();
         this.pinnedIndex = pinnedIndex;
         directory = context.getDirectory();
-        errors = new ErrorTally(context::getCommittee, this::getNowMillis, this::findSilenceMillis);
+        errors = new ErrorTally(context::getCommittee, this::getNowMillis);
         selector = pinnedIndex != null
                 ? SourceSelector.createPinned(fromPosition, new Port(), new SplittableRandom())
                 : new SourceSelector(
@@ -88,6 +89,7 @@ public final class ReaderDriver implements AutoCloseable {
                         fromPosition,
                         new Port(),
                         new SplittableRandom());
+        search = new PositionSearch(selector, () -> directory.getCommittee(), this::getNowMillis);
         statistics = selector.createStatistics(pinnedIndex, 0);
     }
 
@@ -176,11 +178,10 @@ public final class ReaderDriver implements AutoCloseable {
             }
             try {
                 checkOpen();
-                errors.recordStep();
                 event.run();
                 updateValidators();
                 if (pinnedIndex == null) {
-                    selector.setSearching(errors.hasHonestPrunedAnswer(), getNowMillis());
+                    advanceSearch();
                 }
                 selector.advanceTime(getNowMillis());
                 isUpToDate = selector.isUpToDate() && hasRecentCheckpoint();
@@ -198,6 +199,7 @@ public final class ReaderDriver implements AutoCloseable {
         ValidatorDirectory previous = directory;
         directory = context.getDirectory();
         if (pinnedIndex == null && !directory.equals(previous)) {
+            search.reset();
             selector.changeValidators(
                     context.listValidators(credentials),
                     countPreferred(),
@@ -206,10 +208,13 @@ public final class ReaderDriver implements AutoCloseable {
         }
     }
 
-    /** A pinned reader's indexes are not those of validators, but its first PRUNED is conclusive. */
-    private long findSilenceMillis(int validatorIndex) {
-        EntryCall call = calls.get(validatorIndex);
-        return call == null ? -1 : call.getSilenceMillis();
+    private void advanceSearch() {
+        calls.forEach((index, call) -> {
+            if (call.takeProgress()) {
+                search.recordProgress(index);
+            }
+        });
+        reportConclusion(search.runStep());
     }
 
     private int countPreferred() {
@@ -271,8 +276,6 @@ public final class ReaderDriver implements AutoCloseable {
 
     private void handleStatus(int linkIndex, long endPosition) {
         selector.handleStatus(linkIndex, endPosition, getNowMillis());
-        errors.recordMissingData(getValidatorIndex(linkIndex), endPosition <= selector.getReceivedPosition());
-        reportConclusion(errors.findPrunedError());
     }
 
     private boolean isNewest(BlockHeader header) {
@@ -291,21 +294,35 @@ public final class ReaderDriver implements AutoCloseable {
     }
 
     private void handleInvalidReply(int linkIndex, MalformedException cause) {
-        selector.handleFailure(linkIndex, getNowMillis());
-        errors.recordStreamFailure(getValidatorIndex(linkIndex));
-        recordError(linkIndex, ClientException.createForInvalidReply(getValidatorIndex(linkIndex), cause), true);
+        ClientException error = ClientException.createForInvalidReply(getValidatorIndex(linkIndex), cause);
+        closeFailedLink(linkIndex, error);
+        recordError(linkIndex, error, true);
     }
 
     private void handleStreamEnd(int linkIndex, ClientException error) {
-        selector.handleFailure(linkIndex, getNowMillis());
-        errors.recordStreamFailure(getValidatorIndex(linkIndex));
+        closeFailedLink(linkIndex, error);
         recordError(
                 linkIndex, error, error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED);
     }
 
+    private void closeFailedLink(int linkIndex, ClientException error) {
+        if (pinnedIndex == null) {
+            search.recordStreamError(linkIndex, error);
+        }
+        selector.handleFailure(linkIndex, getNowMillis());
+    }
+
     private void recordError(int linkIndex, ClientException error, boolean isConclusiveIfPinned) {
         LOGGER.debug("A reader's call failed: {}", error.getMessage());
-        lastError = error;
+        // One validator's PRUNED says nothing about the others.
+        lastError = pinnedIndex == null && error.getCode() == ErrorCode.PRUNED
+                ? new ClientException(
+                        ErrorCode.UNAVAILABLE,
+                        "no validator has supplied position=%s yet (%s)"
+                                .formatted(
+                                        selector.getReceivedPosition(),
+                                        error.getError().getMessage()))
+                : error;
         errors.addError(getValidatorIndex(linkIndex), error);
         // On a slow link, status calls time out behind the entries of a working stream.
         calls.forEach((index, call) -> {
@@ -367,6 +384,7 @@ public final class ReaderDriver implements AutoCloseable {
         @Override
         public void deliverBlock(EntryBlock block) {
             errors.clear();
+            search.reset();
             lastError = null;
             conclusiveError.set(null);
             blocks.add(block);

@@ -30,7 +30,8 @@ import org.nauset.protocol.block.BlockHeader;
  *       position is a source until it fails. The first block, or the owner's conclusion, makes the state STREAMING.
  * </ul>
  *
- * <p>In all states, a reader that is far behind distant validators also reads later ranges from other validators.
+ * <p>Unless it is searching, a reader that is far behind distant validators also reads later ranges from other validators. A later
+ * range never keeps its validator from becoming a source, because no other may have the next missing position.
  */
 final class SourceSelector {
     /** Above the differences between honest validators; five steps and a poll interval stay below 3 s. */
@@ -122,6 +123,7 @@ final class SourceSelector {
         if (isSearching) {
             state = State.SEARCHING;
             targetSourceCount = Integer.MAX_VALUE;
+            closeStreams(stream -> !isSource(stream));
         } else {
             meter.resetDelay();
             finishRace(nowMillis);
@@ -211,6 +213,11 @@ final class SourceSelector {
         return buffer.getReceivedPosition();
     }
 
+    /** Whether the validator's stream covers the next missing position. */
+    boolean hasSource(int validatorIndex) {
+        return hasStream(validatorIndex, this::isSource);
+    }
+
     /** Whether a responsive source has supplied every entry that is known to be final. */
     boolean isUpToDate() {
         return buffer.getReceivedPosition() >= meter.getCertifiedPosition()
@@ -237,7 +244,8 @@ final class SourceSelector {
         boolean isLate = pinnedLinkCount == 0 && !isBufferFull && meter.getDelayMillis() >= timeoutMillis;
         if (state == State.STREAMING) {
             if (isLate
-                    && !listCandidates(buffer.getReceivedPosition(), nowMillis).isEmpty()) {
+                    && !listCandidates(buffer.getReceivedPosition(), this::isSource, nowMillis)
+                            .isEmpty()) {
                 state = State.RACING;
                 raceCount++;
                 leader = null;
@@ -320,17 +328,18 @@ final class SourceSelector {
         long position = buffer.getReceivedPosition();
         for (int sourceCount = listSources().size(); sourceCount < targetSourceCount; sourceCount++) {
             // Only the first source may be a validator that has not shown the position.
-            List<ReaderLink> candidates = listCandidates(sourceCount == 0 ? -1 : position, nowMillis);
+            List<ReaderLink> candidates = listCandidates(sourceCount == 0 ? -1 : position, this::isSource, nowMillis);
             if (candidates.isEmpty()) {
                 return;
             }
-            long endPosition = streams.values().stream()
-                    .mapToLong(stream -> isSource(stream) ? stream.endPosition : stream.position)
-                    .reduce(buffer.getGapEndPosition(), Math::min);
             // Liars can be the nearest validators, so later challengers are the newest standbys, which are random.
             ReaderLink link = waveCount < 2
                     ? candidates.get(0)
                     : Collections.max(candidates, Comparator.comparingLong(candidate -> candidate.connectMillis));
+            closeStreams(stream -> stream.link.equals(link));
+            long endPosition = streams.values().stream()
+                    .mapToLong(stream -> isSource(stream) ? stream.endPosition : stream.position)
+                    .reduce(buffer.getGapEndPosition(), Math::min);
             EntryStream stream = openStream(link, position, endPosition);
             leader = leader == null ? stream : leader;
         }
@@ -341,7 +350,7 @@ final class SourceSelector {
         List<EntryStream> lastStreams = streams.values().stream()
                 .filter(stream -> stream.endPosition == Long.MAX_VALUE)
                 .toList();
-        if (lastStreams.isEmpty() || rangeEntryCount == 0) {
+        if (lastStreams.isEmpty() || rangeEntryCount == 0 || state == State.SEARCHING) {
             return;
         }
         long position = rangeEntryCount
@@ -354,7 +363,7 @@ final class SourceSelector {
                 || position - buffer.getConsumedPosition() >= MAX_TOTAL_BYTES / RANGE_BYTES * rangeEntryCount) {
             return;
         }
-        List<ReaderLink> candidates = listCandidates(position, nowMillis);
+        List<ReaderLink> candidates = listCandidates(position, stream -> true, nowMillis);
         long roundTripMillis = streams.values().stream()
                 .mapToLong(stream -> stream.link.roundTripMillis)
                 .reduce(ReaderLink.UNKNOWN_ROUND_TRIP, Math::min);
@@ -383,14 +392,18 @@ final class SourceSelector {
                 : (int) Math.min(MAX_RANGE_COUNT, 1 + roundTripMillis / ROUND_TRIP_MILLIS_PER_STREAM);
     }
 
-    /** The idle links that have certified position, preferred and near ones first; if all are suspect, the oldest suspect. */
-    private List<ReaderLink> listCandidates(long position, long nowMillis) {
+    /**
+     * The idle, trusted links that have certified position, preferred and near ones first. If there is none, the least suspect
+     * link that has certified it, unless isRequired holds for its stream.
+     */
+    private List<ReaderLink> listCandidates(long position, Predicate<EntryStream> isRequired, long nowMillis) {
         List<ReaderLink> links = pool.listConnectedLinks()
-                .filter(link -> link.certifiedPosition > position && !streams.containsKey(link.validatorIndex))
+                .filter(link -> link.certifiedPosition > position && !hasStream(link.validatorIndex, isRequired))
                 .sorted(Comparator.comparingLong(link -> link.isPreferred ? -1 : link.roundTripMillis))
                 .toList();
-        List<ReaderLink> trustedLinks =
-                links.stream().filter(link -> !link.isSuspect(nowMillis)).toList();
+        List<ReaderLink> trustedLinks = links.stream()
+                .filter(link -> !link.isSuspect(nowMillis) && !streams.containsKey(link.validatorIndex))
+                .toList();
         return trustedLinks.isEmpty()
                 ? links.stream().min(Comparator.comparingLong(link -> link.suspectUntilMillis)).stream()
                         .toList()
@@ -414,6 +427,11 @@ final class SourceSelector {
                     .max(Comparator.comparingLong(stream -> stream.position))
                     .orElse(null);
         }
+    }
+
+    private boolean hasStream(int validatorIndex, Predicate<EntryStream> condition) {
+        EntryStream stream = streams.get(validatorIndex);
+        return stream != null && condition.test(stream);
     }
 
     private List<EntryStream> listSources() {

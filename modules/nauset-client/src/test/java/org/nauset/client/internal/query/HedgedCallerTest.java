@@ -16,7 +16,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 class HedgedCallerTest {
     /** Each call of validators 0 and 1 fails when the other one is asked, or after 5 s, so their repeated calls overlap. */
     @Test
-    void reportsPrunedAlthoughTwoValidatorsFailInTurn() throws IOException {
+    void namesTwoValidatorsThatFailInTurn() throws IOException {
         AtomicReference<CompletableFuture<Object>> openCall = new AtomicReference<>(new CompletableFuture<>());
         Function<ValidatorConnection, CompletableFuture<Object>> query = connection -> {
             if (connection.getValidatorIndex() >= 2) {
@@ -31,12 +31,13 @@ class HedgedCallerTest {
         try (FakeCluster cluster = new FakeCluster(7, 1);
                 HedgedCaller caller = new HedgedCaller(cluster.getContext(), cluster.getReaderCredentials())) {
             assertThatThrownBy(() -> caller.callAnyValidator(query, FakeCluster.TIMEOUT, "no answer"))
-                    .hasMessageStartingWith("PRUNED");
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining("validatorIndexes=[0, 1] have not answered");
         }
     }
 
     @Test
-    void reportsPrunedAlthoughOneCallDoesNotEnd() throws IOException {
+    void namesAValidatorWhoseCallDoesNotEnd() throws IOException {
         try (FakeCluster cluster = new FakeCluster(4, 1);
                 HedgedCaller caller = new HedgedCaller(cluster.getContext(), cluster.getReaderCredentials())) {
             assertThatThrownBy(() -> caller.callAnyValidator(
@@ -45,7 +46,8 @@ class HedgedCallerTest {
                                     : CompletableFuture.failedFuture(new ClientException(ErrorCode.PRUNED, "test")),
                             FakeCluster.TIMEOUT,
                             "no answer"))
-                    .hasMessageStartingWith("PRUNED");
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining("validatorIndexes=[0] have not answered");
         }
     }
 }

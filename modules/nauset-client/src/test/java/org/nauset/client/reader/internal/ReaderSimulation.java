@@ -2,6 +2,7 @@ package org.nauset.client.reader.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,12 +12,15 @@ import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.nauset.client.ClientException;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.ReaderStatistics;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * A selector in simulated time, against validators that certify 40,000 entries of 300 bytes per second. Connections have
@@ -42,6 +46,10 @@ final class ReaderSimulation implements ReaderPort {
         boolean isKilled;
         boolean isFrozen;
         boolean refusesStreams;
+        long firstRetainedPosition;
+        /** The present connection drops all packets; a new one works. */
+        boolean isConnectionSilent;
+
         double maxBytesPerMilli = Double.MAX_VALUE;
 
         private int roundTripMillis;
@@ -53,6 +61,10 @@ final class ReaderSimulation implements ReaderPort {
         private double windowBytes;
         private long transferMillis;
         private boolean isPaused;
+
+        private boolean isSilent() {
+            return isFrozen || isConnectionSilent;
+        }
     }
 
     final List<Validator> validators = new ArrayList<>();
@@ -60,9 +72,11 @@ final class ReaderSimulation implements ReaderPort {
     double linkBytesPerMilli = 125_000;
 
     long applicationMillisPerBlock;
+    boolean isApplicationPaused;
     /** When the last block is certified. */
     long idleFromMillis = Long.MAX_VALUE;
 
+    final List<ClientException> searchErrors = new ArrayList<>();
     long nowMillis;
     long maxLagMillis;
     long maxBufferedBytes;
@@ -72,6 +86,7 @@ final class ReaderSimulation implements ReaderPort {
 
     private final long historyMillis;
     private SourceSelector selector;
+    private final PositionSearch search;
     private final Queue<BlockHeader> deliveredHeaders = new ArrayDeque<>();
     private long applicationFreeMillis;
 
@@ -84,6 +99,12 @@ final class ReaderSimulation implements ReaderPort {
         }
         List<Integer> indexes = IntStream.range(0, validatorCount).boxed().toList();
         selector = new SourceSelector(indexes, 1, (validatorCount - 1) / 3, 0, this, new Random(seed));
+        search = new PositionSearch(
+                selector,
+                Suppliers.memoize(() -> DealtCluster.dealLocalCluster(validatorCount, 1, new Random(1))
+                        .genesis()
+                        .createCommittee()),
+                () -> nowMillis);
     }
 
     /** Before the first run: each validator then stands for one connection to the same validator. */
@@ -93,6 +114,10 @@ final class ReaderSimulation implements ReaderPort {
 
     void runFor(long durationMillis) {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += TICK_MILLIS) {
+            ClientException error = search.runStep();
+            if (error != null) {
+                searchErrors.add(error);
+            }
             selector.advanceTime(nowMillis);
             double shareBytesPerMilli = computeFairShare();
             for (int index = 0; index < validators.size(); index++) {
@@ -145,11 +170,13 @@ final class ReaderSimulation implements ReaderPort {
     @Override
     public void closeConnection(int validatorIndex) {
         validators.get(validatorIndex).connectedMillis = -1;
+        validators.get(validatorIndex).isConnectionSilent = false;
         validators.get(validatorIndex).statusDueMillis = -1;
     }
 
     @Override
     public void deliverBlock(EntryBlock block) {
+        search.reset();
         deliveredHeaders.add(block.checkpoint().header());
     }
 
@@ -165,11 +192,11 @@ final class ReaderSimulation implements ReaderPort {
     private void replyToStatus(int index) {
         Validator validator = validators.get(index);
         if (validator.statusDueMillis < 0
-                || nowMillis < validator.statusDueMillis + (validator.isFrozen ? STATUS_TIMEOUT_MILLIS : 0)) {
+                || nowMillis < validator.statusDueMillis + (validator.isSilent() ? STATUS_TIMEOUT_MILLIS : 0)) {
             return;
         }
         validator.statusDueMillis = -1;
-        if (validator.isKilled || validator.isFrozen) {
+        if (validator.isKilled || validator.isSilent()) {
             selector.handleStatusFailure(index, nowMillis);
         } else {
             selector.handleStatus(index, countBlocks(validator, validator.statusClock) * BLOCK_ENTRY_COUNT, nowMillis);
@@ -180,6 +207,13 @@ final class ReaderSimulation implements ReaderPort {
         Validator validator = validators.get(index);
         if (isStreaming(validator) && (validator.isKilled || validator.refusesStreams)) {
             selector.handleFailure(index, nowMillis);
+        }
+        if (isStreaming(validator) && validator.nextBlockIndex * BLOCK_ENTRY_COUNT < validator.firstRetainedPosition) {
+            search.recordStreamError(index, new ClientException(ErrorCode.PRUNED, "test"));
+            selector.handleFailure(index, nowMillis);
+        }
+        if (isSending(validator) || validator.isPaused) {
+            search.recordProgress(index);
         }
         if (!isSending(validator)) {
             return;
@@ -226,7 +260,7 @@ final class ReaderSimulation implements ReaderPort {
 
     private void consumeBlocks() {
         applicationFreeMillis = Math.max(applicationFreeMillis, nowMillis - TICK_MILLIS);
-        while (!deliveredHeaders.isEmpty() && applicationFreeMillis <= nowMillis) {
+        while (!isApplicationPaused && !deliveredHeaders.isEmpty() && applicationFreeMillis <= nowMillis) {
             BlockHeader header = deliveredHeaders.remove();
             assertThat(header.firstPosition()).isEqualTo(consumedPosition);
             consumedPosition = header.getEndPosition();
@@ -242,7 +276,7 @@ final class ReaderSimulation implements ReaderPort {
     private boolean isSending(Validator validator) {
         return isStreaming(validator)
                 && !validator.isPaused
-                && !validator.isFrozen
+                && !validator.isSilent()
                 && validator.nextBlockIndex < countBlocks(validator, validator.streamClock);
     }
 

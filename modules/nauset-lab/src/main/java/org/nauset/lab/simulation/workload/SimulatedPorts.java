@@ -8,11 +8,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
@@ -120,11 +118,6 @@ final class SimulatedPorts implements GatewayPorts {
                 listener);
         connections.add(connection);
         return connection;
-    }
-
-    @Override
-    public void requestEndHeight(Consumer<Long> heightHandler, Consumer<ClientException> errorHandler) {
-        throw new IllegalStateException("every validator implements ProveFreshness, so no gateway may ask a quorum");
     }
 
     @Override

@@ -13,6 +13,8 @@ import org.nauset.gateway.internal.journal.Database;
 import org.nauset.gateway.internal.journal.Journal;
 import org.nauset.gateway.internal.journal.JournalOwner;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.version.ProtocolRules;
 
@@ -106,6 +108,7 @@ record SessionContext(
     }
 
     int getMaxPayloadBytes() {
-        return Envelope.computeMaxPayloadBytes(committees.getCommittee().parameters(), /* hasDeadline= */ true);
+        return Envelope.computeMaxPayloadBytes(
+                committees.getCommittee().parameters(), WireFormat.NEWEST, Attributes.NONE.withDeadlineMillis(0));
     }
 }

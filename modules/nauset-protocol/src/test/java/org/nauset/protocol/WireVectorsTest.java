@@ -32,8 +32,11 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Genesis;
@@ -72,32 +75,16 @@ class WireVectorsTest {
                 gatewayKey,
                 new TokenAudience(vectors.at("/token/validator_index").asInt(), Bytes.EMPTY));
         assertThat(Bytes.wrap(token.encode())).isEqualTo(getBytes("/token/encoded"));
-        Envelope envelope = Envelope.sign(
-                context,
-                gatewayKey,
-                EntryKind.INSTRUCTION,
-                true,
-                gateway.toIdentity().computeId(),
-                vectors.at("/envelope/first_sequence").asLong(),
-                getPayloads());
-        assertThat(envelope.getEncoded()).isEqualTo(getBytes("/envelope/encoded"));
+        assertThat(signV1Envelope(List.of())).isEqualTo(getBytes("/envelope/encoded"));
     }
 
     @Test
     void computesTheEnvelopeWithDeadlines() {
-        List<Long> deadlines = vectors.at("/deadline_envelope/deadlines")
+        List<Attributes> deadlines = vectors.at("/deadline_envelope/deadlines")
                 .valueStream()
-                .map(JsonNode::asLong)
+                .map(deadline -> Attributes.NONE.withDeadlineMillis(deadline.asLong()))
                 .toList();
-        Envelope unsigned = Envelope.createUnsigned(
-                EntryKind.INSTRUCTION,
-                true,
-                gateway.toIdentity().computeId(),
-                vectors.at("/envelope/first_sequence").asLong(),
-                getPayloads(),
-                deadlines);
-        assertThat(unsigned.copyWithSignature(context, gatewayKey).getEncoded())
-                .isEqualTo(getBytes("/deadline_envelope/encoded"));
+        assertThat(signV1Envelope(deadlines)).isEqualTo(getBytes("/deadline_envelope/encoded"));
     }
 
     @Test
@@ -132,6 +119,15 @@ class WireVectorsTest {
                     .isEqualTo(ByteReader.decode(getBytes(proof + "/leaf"), EntryLeaf::read));
             assertThat(tree.getPath(index)).isEqualTo(getBytes(proof + "/merkle_path"));
         }
+    }
+
+    private Bytes signV1Envelope(List<Attributes> attributes) {
+        EnvelopeHeader header = new EnvelopeHeader(
+                WireFormat.V1, EntryKind.INSTRUCTION, true, gateway.toIdentity().computeId());
+        return Envelope.createUnsigned(
+                        header, vectors.at("/envelope/first_sequence").asLong(), getPayloads(), attributes)
+                .copyWithSignature(context, gatewayKey)
+                .getEncoded();
     }
 
     private List<Bytes> getPayloads() {

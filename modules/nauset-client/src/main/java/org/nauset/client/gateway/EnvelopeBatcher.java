@@ -7,8 +7,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** Packs instructions into unsigned envelopes, each of which continues the one before. Only the event loop uses it. */
@@ -89,8 +92,10 @@ final class EnvelopeBatcher {
         }
         List<Bytes> payloads = new ArrayList<>(batch.size());
         batch.forEach(instruction -> payloads.add(Objects.requireNonNull(instruction.payload)));
-        List<Long> deadlines = batch.get(0).hasDeadline()
-                ? batch.stream().map(instruction -> instruction.deadlineMillis).toList()
+        List<Attributes> deadlines = batch.get(0).hasDeadline()
+                ? batch.stream()
+                        .map(instruction -> Attributes.NONE.withDeadlineMillis(instruction.deadlineMillis))
+                        .toList()
                 : List.of();
         PendingEnvelope envelope =
                 createEnvelope(EntryKind.INSTRUCTION, settings.isOrdered(), batch.get(0).sequence, payloads, deadlines);
@@ -100,12 +105,16 @@ final class EnvelopeBatcher {
     }
 
     private PendingEnvelope createEnvelope(
-            EntryKind kind, boolean isOrdered, long firstSequence, List<Bytes> payloads, List<Long> deadlines) {
+            EntryKind kind, boolean isOrdered, long firstSequence, List<Bytes> payloads, List<Attributes> deadlines) {
         Envelope previous = lastCreated;
         // A continuation lets the validator merge the two envelopes under one signature.
         lastCreated = previous != null && previous.getKind() == kind && previous.getEndSequence() == firstSequence
                 ? previous.createUnsignedContinuation(payloads, deadlines)
-                : Envelope.createUnsigned(kind, isOrdered, gatewayId, firstSequence, payloads, deadlines);
+                : Envelope.createUnsigned(
+                        new EnvelopeHeader(WireFormat.NEWEST, kind, isOrdered, gatewayId),
+                        firstSequence,
+                        payloads,
+                        deadlines);
         PendingEnvelope envelope = new PendingEnvelope(lastCreated);
         created.add(envelope);
         return envelope;

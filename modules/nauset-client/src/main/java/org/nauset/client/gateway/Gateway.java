@@ -20,6 +20,8 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -224,8 +226,10 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void checkPayload(Bytes payload, @Nullable Instant deadline) {
-        int maxPayloadBytes =
-                Envelope.computeMaxPayloadBytes(ports.getCommittee().parameters(), deadline != null);
+        int maxPayloadBytes = Envelope.computeMaxPayloadBytes(
+                ports.getCommittee().parameters(),
+                WireFormat.forRules(ports.getCommittee().getRules()),
+                deadline == null ? Attributes.NONE : Attributes.NONE.withDeadlineMillis(0));
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

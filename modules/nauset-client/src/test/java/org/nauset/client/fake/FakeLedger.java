@@ -129,7 +129,7 @@ public final class FakeLedger {
                 Digest.ZERO,
                 firstPosition,
                 added.size(),
-                added.stream().mapToLong(entry -> entry.payload().getLength()).sum(),
+                added.stream().mapToLong(Entry::getContentBytes).sum(),
                 tree.getRoot(),
                 BatchUnit.computeBatchDigest(batch),
                 blockTimestampMillis,

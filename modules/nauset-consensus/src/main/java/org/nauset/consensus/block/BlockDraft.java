@@ -75,7 +75,7 @@ final class BlockDraft {
     Digests computeDigests() {
         return new Digests(
                 new MerkleTree(entries),
-                entries.stream().mapToLong(entry -> entry.payload().getLength()).sum(),
+                entries.stream().mapToLong(Entry::getContentBytes).sum(),
                 new Batch(batch, records).computeDigest(),
                 snapshotState.isEmpty() ? Digest.ZERO : Snapshot.computeStateDigest(snapshotState));
     }

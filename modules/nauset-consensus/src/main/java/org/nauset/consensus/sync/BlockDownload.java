@@ -75,7 +75,7 @@ final class BlockDownload extends Download {
         long partBytes = 0;
         for (Entry entry : part.entries()) {
             partBytes += entry.getEncodedBytes();
-            partialPayloadBytes += entry.payload().getLength();
+            partialPayloadBytes += entry.getContentBytes();
         }
         partialBlock.entries().addAll(part.entries());
         BlockHeader header = partialBlock.checkpoint().header();

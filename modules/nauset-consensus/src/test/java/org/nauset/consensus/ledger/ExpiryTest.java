@@ -3,14 +3,17 @@ package org.nauset.consensus.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
-import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 
 class ExpiryTest {
     private final TestLedgerState state = new TestLedgerState();
@@ -40,12 +43,13 @@ class ExpiryTest {
 
     private EnvelopeOutcome executeOrdered(long firstSequence, Long... deadlines) {
         return state.executeEnvelope(Envelope.createUnsigned(
-                        EntryKind.INSTRUCTION,
-                        /* isOrdered= */ true,
-                        TestLedgerState.GATEWAY.computeId(),
+                        new EnvelopeHeader(
+                                WireFormat.NEWEST, EntryKind.INSTRUCTION, true, TestLedgerState.GATEWAY.computeId()),
                         firstSequence,
                         Collections.nCopies(deadlines.length, Bytes.EMPTY),
-                        List.of(deadlines))
+                        Stream.of(deadlines)
+                                .map(Attributes.NONE::withDeadlineMillis)
+                                .toList())
                 .copyWithSignature(TestLedgerState.CLUSTER.getSigningContext(), SampleValues.GATEWAY_KEY));
     }
 }

@@ -82,7 +82,7 @@ public final class GatewayRecorder<T> {
         return switch (leaf.kind()) {
             case INSTRUCTION -> leaf.payloadDigest().equals(payloadDigest);
             case CANCELLATION -> leaf.payloadDigest().equals(EMPTY_PAYLOAD_DIGEST);
-            case ENROLMENT, REVOCATION -> false;
+            case ENROLMENT, REVOCATION, OPEN_SESSION, UNDELIVERABLE, ENCRYPTION_KEY -> false;
         };
     }
 

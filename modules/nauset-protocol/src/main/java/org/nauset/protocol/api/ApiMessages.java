@@ -30,7 +30,7 @@ public final class ApiMessages {
     public static final int MAX_MESSAGE_BYTES = ProtocolParameters.UNIT_BYTES_LIMIT + 1024;
     /** Bounds the signature checks that one request causes to about 50 ms. */
     public static final int MAX_REQUEST_ENVELOPES = 1024;
-    /** A leaf and the longest path take under 1,100 bytes, so a batch is about TARGET_MESSAGE_BYTES at most. */
+    /** A leaf and the longest path take under 1,200 bytes, so a batch is about TARGET_MESSAGE_BYTES at most. */
     public static final int MAX_BATCH_RECEIPTS = 1024;
     /** The shortest interval of a client's HTTP/2 pings that validators permit. */
     public static final int KEEPALIVE_SECONDS = 30;
@@ -79,9 +79,7 @@ public final class ApiMessages {
         ReceiptBatch.Builder batch = ReceiptBatch.newBuilder()
                 .setCheckpoint(toByteString(receipts.get(0).checkpoint().encode()));
         for (Receipt receipt : receipts) {
-            ByteWriter leaf = new ByteWriter(EntryLeaf.SIZE_BYTES);
-            receipt.leaf().write(leaf);
-            batch.addProofs(encodeProof(leaf.toBytes(), receipt.merklePath()));
+            batch.addProofs(encodeProof(receipt.leaf().encode(), receipt.merklePath()));
         }
         return batch.build();
     }

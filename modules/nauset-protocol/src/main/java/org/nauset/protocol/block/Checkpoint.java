@@ -29,7 +29,7 @@ public record Checkpoint(BlockHeader header, Bytes signature) {
     }
 
     public Bytes encode() {
-        ByteWriter writer = new ByteWriter(BlockHeader.SIZE_BYTES + SIGNATURE_BYTES);
+        ByteWriter writer = new ByteWriter(header.getEncodedBytes() + SIGNATURE_BYTES);
         write(writer);
         return writer.toBytes();
     }

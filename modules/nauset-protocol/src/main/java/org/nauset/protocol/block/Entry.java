@@ -1,21 +1,88 @@
 package org.nauset.protocol.block;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.Domain;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionStart;
 
-/** One final entry with its payload; the other fields are those of {@link EntryLeaf}. */
-public record Entry(
-        long position, EntryKind kind, int memberIndex, Digest clientId, long ordinal, long sequence, Bytes payload) {
+/**
+ * One final entry with its payload; the other fields are those of {@link EntryLeaf}. It is an immutable value, and a class only so
+ * that it can reuse the payload digest of its envelope.
+ */
+public final class Entry {
+    private static final int FIXED_BYTES = 1 + Short.BYTES + Digest.SIZE_BYTES + 2 * Long.BYTES + Integer.BYTES;
 
-    /** The encoded size without the payload. */
-    public static final int OVERHEAD_BYTES = 1 + Short.BYTES + Digest.SIZE_BYTES + 2 * Long.BYTES + Integer.BYTES;
+    private final WireFormat format;
+    private final long position;
+    private final EntryKind kind;
+    private final int memberIndex;
+    private final Digest clientId;
+    private final long ordinal;
+    private final long sequence;
+    private final Bytes payload;
+    private final Attributes attributes;
+    private final @Nullable Digest knownPayloadDigest;
 
-    /** The entry that one payload of envelope becomes in a block with timestampMillis. Entries can share one clientId object. */
+    /** An entry of {@link WireFormat#NEWEST} without attributes. */
+    public Entry(
+            long position,
+            EntryKind kind,
+            int memberIndex,
+            Digest clientId,
+            long ordinal,
+            long sequence,
+            Bytes payload) {
+        this(WireFormat.NEWEST, position, kind, memberIndex, clientId, ordinal, sequence, payload, Attributes.NONE);
+    }
+
+    public Entry(
+            WireFormat format,
+            long position,
+            EntryKind kind,
+            int memberIndex,
+            Digest clientId,
+            long ordinal,
+            long sequence,
+            Bytes payload,
+            Attributes attributes) {
+        this(format, position, kind, memberIndex, clientId, ordinal, sequence, payload, attributes, null);
+    }
+
+    private Entry(
+            WireFormat format,
+            long position,
+            EntryKind kind,
+            int memberIndex,
+            Digest clientId,
+            long ordinal,
+            long sequence,
+            Bytes payload,
+            Attributes attributes,
+            @Nullable Digest knownPayloadDigest) {
+        EntryLeaf.checkFormat(format, attributes);
+        this.format = format;
+        this.position = position;
+        this.kind = kind;
+        this.memberIndex = memberIndex;
+        this.clientId = clientId;
+        this.ordinal = ordinal;
+        this.sequence = sequence;
+        this.payload = payload;
+        this.attributes = attributes;
+        this.knownPayloadDigest = knownPayloadDigest;
+    }
+
+    /**
+     * The entry that one payload of envelope becomes in a block with timestampMillis. Entries can share one clientId object. What
+     * depends on the ledger is added by {@link #withSessionStart} and {@link #toUndeliverable}.
+     */
     public static Entry create(
             long position,
             int memberIndex,
@@ -24,36 +91,72 @@ public record Entry(
             Envelope envelope,
             int payloadIndex,
             long timestampMillis) {
-        boolean isExpired = timestampMillis > envelope.getDeadlineMillis(payloadIndex);
-        return new Entry(
+        Attributes attributes = envelope.getAttributes(payloadIndex);
+        Entry entry = new Entry(
+                envelope.getFormat(),
                 position,
-                isExpired ? EntryKind.CANCELLATION : envelope.getKind(),
+                envelope.getKind(),
                 memberIndex,
                 clientId,
                 ordinal,
                 envelope.getFirstSequence() + payloadIndex,
-                isExpired ? Envelope.EXPIRY_MARKER : envelope.getPayloads().get(payloadIndex));
+                envelope.getPayloads().get(payloadIndex),
+                attributes.withDeadlineMillis(Envelope.NO_DEADLINE),
+                envelope.findCachedPayloadDigest(payloadIndex));
+        return timestampMillis > attributes.getDeadlineMillis()
+                ? entry.replaceInstruction(EntryKind.CANCELLATION, Envelope.EXPIRY_MARKER)
+                : entry;
     }
 
     /** The encoding omits the position, which follows from the block header. */
     public static Entry read(ByteReader reader, long position) {
+        WireFormat format = WireFormat.readPrefix(reader);
+        EntryKind kind = EntryKind.read(reader, format);
         return new Entry(
+                format,
                 position,
-                EntryKind.decode(reader.readUnsignedByte()),
+                kind,
                 reader.readUnsignedShort(),
                 reader.readDigest(),
                 reader.readCounter("ordinal"),
                 reader.readCounter("sequence"),
-                reader.readBytes());
+                reader.readBytes(),
+                EntryLeaf.readAttributes(reader, format, kind));
+    }
+
+    /** An entry's encoded size without its {@link #getContentBytes}. */
+    public static int getOverheadBytes(WireFormat format) {
+        return FIXED_BYTES + EntryLeaf.computeExtensionBytes(format, Attributes.NONE);
     }
 
     public void write(ByteWriter writer) {
-        writer.writeUnsignedByte(kind.getCode())
+        format.writePrefix(writer)
+                .writeUnsignedByte(kind.getCode())
                 .writeUnsignedShort(memberIndex)
                 .writeDigest(clientId)
                 .writeLong(ordinal)
                 .writeLong(sequence)
                 .writeBytes(payload);
+        EntryLeaf.writeAttributes(writer, format, attributes);
+    }
+
+    /** Completes an entry of kind {@link EntryKind#OPEN_SESSION}. */
+    public Entry withSessionStart(SessionStart start) {
+        return new Entry(
+                format,
+                position,
+                kind,
+                memberIndex,
+                clientId,
+                ordinal,
+                sequence,
+                payload,
+                attributes.withSessionStart(start));
+    }
+
+    /** The entry that replaces this instruction if a recipient cannot receive it. */
+    public Entry toUndeliverable() {
+        return replaceInstruction(EntryKind.UNDELIVERABLE, Bytes.EMPTY);
     }
 
     /** True if this cancellation replaces an instruction whose deadline had passed. */
@@ -61,19 +164,104 @@ public record Entry(
         return kind == EntryKind.CANCELLATION && payload.equals(Envelope.EXPIRY_MARKER);
     }
 
+    /** The size of the payload and of the attribute items, which {@link BlockHeader#payloadBytes} sums. */
+    public int getContentBytes() {
+        return payload.getLength() + attributes.getEncoded().getLength() - 1;
+    }
+
     public int getEncodedBytes() {
-        return OVERHEAD_BYTES + payload.getLength();
+        return getOverheadBytes(format) + getContentBytes();
     }
 
-    /** Writes the encoding of {@link #computeLeaf} without allocating an object. */
-    void writeLeaf(ByteWriter writer) {
-        EntryLeaf.writeFields(writer, position, kind, memberIndex, clientId, ordinal, sequence);
-        Digest.computeInto(writer, Domain.PAYLOAD, payload, 0, payload.getLength());
-    }
-
-    /** Hashes the payload. */
+    /** Hashes the payload, unless its digest is known. The leaf keeps no envelope or block reachable. */
     public EntryLeaf computeLeaf() {
+        return computeLeaf(attributes.createCopy());
+    }
+
+    /** Writes the encoding of {@link #computeLeaf}. */
+    void writeLeaf(ByteWriter writer) {
+        computeLeaf(attributes).write(writer);
+    }
+
+    public WireFormat format() {
+        return format;
+    }
+
+    public long position() {
+        return position;
+    }
+
+    public EntryKind kind() {
+        return kind;
+    }
+
+    public int memberIndex() {
+        return memberIndex;
+    }
+
+    public Digest clientId() {
+        return clientId;
+    }
+
+    public long ordinal() {
+        return ordinal;
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public Bytes payload() {
+        return payload;
+    }
+
+    public Attributes attributes() {
+        return attributes;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Entry that
+                && format == that.format
+                && position == that.position
+                && kind == that.kind
+                && memberIndex == that.memberIndex
+                && clientId.equals(that.clientId)
+                && ordinal == that.ordinal
+                && sequence == that.sequence
+                && payload.equals(that.payload)
+                && attributes.equals(that.attributes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(position, kind, clientId, ordinal, sequence);
+    }
+
+    @Override
+    public String toString() {
+        return "Entry[format=" + format + ", position=" + position + ", kind=" + kind + ", memberIndex=" + memberIndex
+                + ", clientId=" + clientId + ", ordinal=" + ordinal + ", sequence=" + sequence + ", payload=" + payload
+                + ", attributes=" + attributes + "]";
+    }
+
+    private EntryLeaf computeLeaf(Attributes leafAttributes) {
+        Digest payloadDigest =
+                knownPayloadDigest != null ? knownPayloadDigest : EntryLeaf.computePayloadDigest(payload);
         return new EntryLeaf(
-                position, kind, memberIndex, clientId, ordinal, sequence, EntryLeaf.computePayloadDigest(payload));
+                format, position, kind, memberIndex, clientId, ordinal, sequence, payloadDigest, leafAttributes);
+    }
+
+    private Entry replaceInstruction(EntryKind newKind, Bytes newPayload) {
+        return new Entry(
+                format,
+                position,
+                newKind,
+                memberIndex,
+                clientId,
+                ordinal,
+                sequence,
+                newPayload,
+                Attributes.NONE.withRequestDigest(attributes.getRequestDigest()));
     }
 }

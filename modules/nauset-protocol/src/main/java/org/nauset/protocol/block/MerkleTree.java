@@ -15,33 +15,40 @@ import org.nauset.protocol.encoding.MalformedException;
  */
 public final class MerkleTree {
     /**
-     * The encoded leaves, so that a receipt needs no payload, and then each level above the leaf digests, of which a path
-     * needs only one. One array keeps the tree cheap for the garbage collector.
+     * The 4-byte offset of each leaf and of their end; the encoded leaves, so that a receipt needs no payload; and then each level
+     * above the leaf digests, of which a path needs only one. One array keeps the tree cheap for the garbage collector.
      */
     private final Bytes content;
 
     private final int leafCount;
     private final Digest root;
 
-    /** Hashes every payload. */
+    /** Hashes every payload whose digest its entry does not know. */
     public MerkleTree(List<Entry> entries) {
         leafCount = entries.size();
+        int[] offsets = new int[leafCount + 1];
+        offsets[0] = offsets.length * Integer.BYTES;
+        for (int index = 0; index < leafCount; index++) {
+            Entry entry = entries.get(index);
+            offsets[index + 1] = Math.addExact(
+                    offsets[index],
+                    EntryLeaf.FIXED_BYTES + EntryLeaf.computeExtensionBytes(entry.format(), entry.attributes()));
+        }
         // Each of the fewer than Integer.SIZE levels may repeat one node.
-        ByteWriter writer = new ByteWriter(Math.multiplyExact(leafCount, EntryLeaf.SIZE_BYTES + Digest.SIZE_BYTES)
-                + Math.min(leafCount, Integer.SIZE) * Digest.SIZE_BYTES);
+        ByteWriter writer = new ByteWriter(
+                Math.addExact(offsets[leafCount], (leafCount + Math.min(leafCount, Integer.SIZE)) * Digest.SIZE_BYTES));
+        for (int offset : offsets) {
+            writer.writeInt(offset);
+        }
         for (Entry entry : entries) {
             entry.writeLeaf(writer);
         }
         Bytes leaves = writer.toBytes();
         ByteWriter leafDigests = new ByteWriter(leafCount * Digest.SIZE_BYTES);
         for (int index = 0; index < leafCount; index++) {
-            Digest.computeInto(leafDigests, Domain.LEAF, leaves, index * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
+            Digest.computeInto(leafDigests, Domain.LEAF, leaves, offsets[index], offsets[index + 1] - offsets[index]);
         }
-        Bytes level = leafDigests.toBytes();
-        while (level.getLength() > Digest.SIZE_BYTES) {
-            level = appendParentLevel(level, writer);
-        }
-        root = level.isEmpty() ? Digest.ZERO : Digest.decode(level);
+        root = appendLevels(leafDigests.toBytes(), writer);
         content = writer.toBytes();
     }
 
@@ -66,7 +73,12 @@ public final class MerkleTree {
     }
 
     public Bytes getEncodedLeaf(int leafIndex) {
-        return sliceLeaf(content, Objects.checkIndex(leafIndex, leafCount));
+        int offset = getLeafOffset(Objects.checkIndex(leafIndex, leafCount));
+        return content.slice(offset, getLeafOffset(leafIndex + 1) - offset);
+    }
+
+    public Digest computeLeafDigest(int leafIndex) {
+        return Digest.compute(Domain.LEAF, getEncodedLeaf(leafIndex));
     }
 
     /** The concatenated sibling digests from the leaf upward. */
@@ -74,9 +86,9 @@ public final class MerkleTree {
         ByteWriter path =
                 new ByteWriter((Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1)) * Digest.SIZE_BYTES);
         if ((leafIndex ^ 1) < leafCount) {
-            path.writeDigest(Digest.compute(Domain.LEAF, getEncodedLeaf(leafIndex ^ 1)));
+            path.writeDigest(computeLeafDigest(leafIndex ^ 1));
         }
-        int levelOffset = leafCount * EntryLeaf.SIZE_BYTES;
+        int levelOffset = getLeafOffset(leafCount);
         for (int index = leafIndex >> 1, size = (leafCount + 1) >> 1; size > 1; index >>= 1, size = (size + 1) >> 1) {
             if ((index ^ 1) < size) {
                 path.writeFixedBytes(content.slice(levelOffset + (index ^ 1) * Digest.SIZE_BYTES, Digest.SIZE_BYTES));
@@ -105,8 +117,17 @@ public final class MerkleTree {
         });
     }
 
-    private static Bytes sliceLeaf(Bytes leaves, int leafIndex) {
-        return leaves.slice(leafIndex * EntryLeaf.SIZE_BYTES, EntryLeaf.SIZE_BYTES);
+    private int getLeafOffset(int leafIndex) {
+        return new ByteReader(content.slice(leafIndex * Integer.BYTES, Integer.BYTES)).readInt();
+    }
+
+    /** Writes each level above the concatenated leafDigests, and returns the root. */
+    static Digest appendLevels(Bytes leafDigests, ByteWriter writer) {
+        Bytes level = leafDigests;
+        while (level.getLength() > Digest.SIZE_BYTES) {
+            level = appendParentLevel(level, writer);
+        }
+        return level.isEmpty() ? Digest.ZERO : Digest.decode(level);
     }
 
     static Bytes appendParentLevel(Bytes level, ByteWriter writer) {

@@ -36,6 +36,20 @@ public final class ByteReader {
         return input.getArray()[consumeBytes(1)] & 0xFF;
     }
 
+    /** Returns the next {@link #readUnsignedByte} without consuming it. */
+    public int peekUnsignedByte() {
+        int value = readUnsignedByte();
+        position--;
+        return value;
+    }
+
+    /** Returns true, and consumes the next byte, if there is one and it equals expectedValue. */
+    public boolean consumeByteIfEqual(int expectedValue) {
+        boolean isEqual = getRemainingBytes() > 0 && peekUnsignedByte() == expectedValue;
+        position += isEqual ? 1 : 0;
+        return isEqual;
+    }
+
     public boolean readBoolean() {
         return MalformedException.checkRange("boolean", readUnsignedByte(), 0, 1) == 1;
     }

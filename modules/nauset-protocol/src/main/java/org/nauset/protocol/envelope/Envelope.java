@@ -2,6 +2,8 @@ package org.nauset.protocol.envelope;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.crypto.SigningKey;
@@ -13,24 +15,23 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.genesis.ClientIdentity;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * One to 256 payloads with consecutive sequence numbers under one signature. An instance is well formed; its signature
- * is unchecked. Equality is identity.
- *
- * <p>Encoding: kind (1 byte), flags (1), client ID (32), previous link (32), first sequence (8), payload count
- * (4), each payload's length (4) and bytes, signature (64). With the deadline flag, each length follows a deadline (8).
+ * is unchecked. Equality is identity. A factory that takes no format or header uses {@link WireFormat#NEWEST}.
  *
  * <p>The signature covers the last link of a hash chain with one link per payload. A gateway that starts each envelope
  * from the last link of the one before lets a validator merge them: the later signature is valid for both.
  */
 public final class Envelope {
     public static final int SIGNATURE_BYTES = 64;
-    /** Encoded size without the payloads and their 4-byte lengths. */
-    public static final int OVERHEAD_BYTES = ProtocolParameters.ENVELOPE_OVERHEAD_BYTES;
+
+    /** {@link #getOverheadBytes} of the newest format, which is the largest. */
+    public static final int OVERHEAD_BYTES = getOverheadBytes(WireFormat.NEWEST);
 
     /** Later than every block time. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -41,57 +42,19 @@ public final class Envelope {
     /** The size of a cancellation's tag, which differs from that of the expiry marker. */
     public static final int TAG_BYTES = 32;
 
-    private static final int ORDERED_FLAG = 1;
-    private static final int DEADLINE_FLAG = 2;
-
     private static final Bytes UNSIGNED = Bytes.wrap(new byte[SIGNATURE_BYTES]);
 
     private final Bytes encoded;
-    private final EntryKind kind;
-    private final boolean isOrdered;
-    private final Digest clientId;
-    private final Digest previousLink;
-    private final long firstSequence;
-    private final List<Bytes> payloads;
+    private final EnvelopeContent content;
 
-    /** In Unix milliseconds of block time: one per payload, or none. */
-    private final List<Long> deadlines;
-    /** Computed on first use. A race only repeats the work, because a Digest is immutable. */
+    // Both are computed on first use. A race only repeats the work, because the values are immutable.
     private @Nullable Digest lastLink;
+    private @Nullable List<Digest> payloadDigests;
 
     private Envelope(Bytes encoded, ByteReader reader) {
         this.encoded = encoded;
-        kind = EntryKind.decode(reader.readUnsignedByte());
-        long flags = MalformedException.checkRange(
-                "flags",
-                reader.readUnsignedByte(),
-                0,
-                kind == EntryKind.INSTRUCTION ? ORDERED_FLAG | DEADLINE_FLAG : ORDERED_FLAG);
-        isOrdered = (flags & ORDERED_FLAG) != 0;
-        boolean hasDeadlines = (flags & DEADLINE_FLAG) != 0;
-        deadlines = hasDeadlines ? new ArrayList<>(1) : List.of();
-        clientId = reader.readDigest();
-        previousLink = reader.readDigest();
-        firstSequence = reader.readCounter("firstSequence");
-        payloads = reader.readList(
-                "payloadCount",
-                ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS,
-                hasDeadlines ? this::readDeadlineAndPayload : ByteReader::readBytes);
+        content = EnvelopeContent.read(reader);
         reader.readFixedBytes(SIGNATURE_BYTES);
-        MalformedException.checkRange(
-                "payloadCount",
-                payloads.size(),
-                1,
-                kind.isRegistration() ? 1 : ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
-        if (kind == EntryKind.CANCELLATION) {
-            payloads.forEach(Envelope::checkTag);
-        } else if (kind.isRegistration()
-                && (isOrdered
-                        || firstSequence != 0
-                        || !decodeIdentity().computeId().equals(clientId))) {
-            throw new MalformedException(
-                    "registration of clientId=" + clientId + "; expected sequence 0, no flag and that ID's identity");
-        }
     }
 
     /** @throws MalformedException unless tag is a valid payload of a cancellation */
@@ -101,9 +64,22 @@ public final class Envelope {
         }
     }
 
-    /** The largest payload that parameters permit and that fits an envelope by itself. */
-    public static int computeMaxPayloadBytes(ProtocolParameters parameters, boolean hasDeadline) {
-        int framingBytes = OVERHEAD_BYTES + Integer.BYTES + (hasDeadline ? Long.BYTES : 0);
+    /** The encoded size without the payloads and their {@link #computeFramingBytes}. */
+    public static int getOverheadBytes(WireFormat format) {
+        return ProtocolParameters.ENVELOPE_OVERHEAD_BYTES + (format == WireFormat.V1 ? 0 : 1 + SessionId.SIZE_BYTES);
+    }
+
+    /** What a payload with attributes adds to an envelope, apart from its own bytes. */
+    public static int computeFramingBytes(WireFormat format, Attributes attributes) {
+        if (format == WireFormat.V1) {
+            return Integer.BYTES + (attributes.hasDeadline() ? Long.BYTES : 0);
+        }
+        return Integer.BYTES + attributes.getEncoded().getLength();
+    }
+
+    /** The largest payload that parameters permit and that fits an envelope by itself, with attributes. */
+    public static int computeMaxPayloadBytes(ProtocolParameters parameters, WireFormat format, Attributes attributes) {
+        int framingBytes = getOverheadBytes(format) + computeFramingBytes(format, attributes);
         return Math.min(parameters.maxPayloadBytes(), parameters.maxEnvelopeBytes() - framingBytes);
     }
 
@@ -113,10 +89,32 @@ public final class Envelope {
     }
 
     /**
-     * Signs an envelope that continues no other.
+     * Creates an envelope that continues no other, with a signature of zero bytes. See {@link #copyWithSignature}.
      *
-     * @param isOrdered if true, an instruction becomes final only when all lower sequence numbers are
+     * @param attributes one per payload, or an empty list if no payload has any
      */
+    public static Envelope createUnsigned(
+            EnvelopeHeader header, long firstSequence, List<Bytes> payloads, List<Attributes> attributes) {
+        return encodeEnvelope(header, Digest.ZERO, firstSequence, payloads, attributes, UNSIGNED);
+    }
+
+    /** An unsigned envelope without a session or attributes. */
+    public static Envelope createUnsigned(
+            EntryKind kind, boolean isOrdered, Digest clientId, long firstSequence, List<Bytes> payloads) {
+        return createUnsigned(
+                new EnvelopeHeader(WireFormat.NEWEST, kind, isOrdered, clientId), firstSequence, payloads, List.of());
+    }
+
+    /** The unsigned request to replace the session currentId by {@code currentId.createSuccessor(nonce)}. */
+    public static Envelope createOpenSession(Digest clientId, SessionId currentId, long nonce) {
+        return createUnsigned(
+                new EnvelopeHeader(WireFormat.V4, EntryKind.OPEN_SESSION, false, clientId, currentId),
+                0,
+                List.of(new ByteWriter(Long.BYTES).writeLong(nonce).toBytes()),
+                List.of());
+    }
+
+    /** Signs an envelope without a session or attributes. */
     public static Envelope sign(
             SigningContext context,
             SigningKey key,
@@ -129,37 +127,44 @@ public final class Envelope {
                 .addSignature(context, key);
     }
 
-    /** Like {@link #sign}, with a signature of zero bytes. See {@link #copyWithSignature}. */
-    public static Envelope createUnsigned(
-            EntryKind kind, boolean isOrdered, Digest clientId, long firstSequence, List<Bytes> payloads) {
-        return createUnsigned(kind, isOrdered, clientId, firstSequence, payloads, List.of());
+    public static Envelope signRegistration(
+            SigningContext context, SigningKey memberKey, EntryKind kind, ClientIdentity identity) {
+        return signRegistration(context, memberKey, WireFormat.NEWEST, kind, identity);
     }
 
-    /** @param deadlines for each instruction, the latest block time at which it may become final; or none */
-    public static Envelope createUnsigned(
-            EntryKind kind,
-            boolean isOrdered,
-            Digest clientId,
-            long firstSequence,
-            List<Bytes> payloads,
-            List<Long> deadlines) {
-        return encodeEnvelope(kind, isOrdered, clientId, Digest.ZERO, firstSequence, payloads, deadlines, UNSIGNED);
+    /** Creates an enrolment or a revocation; memberKey belongs to the identity's member. */
+    public static Envelope signRegistration(
+            SigningContext context, SigningKey memberKey, WireFormat format, EntryKind kind, ClientIdentity identity) {
+        EnvelopeHeader header = new EnvelopeHeader(format, kind, false, identity.computeId());
+        return createUnsigned(header, 0, List.of(identity.encode()), List.of()).addSignature(context, memberKey);
     }
 
-    /** Signs the same gateway's next payloads, so that a validator can merge the two envelopes. */
+    /** @param sequence the number of the member's earlier publications */
+    public static Envelope signKeyPublication(
+            SigningContext context, SigningKey memberKey, long sequence, KeyPublication publication) {
+        EnvelopeHeader header = new EnvelopeHeader(
+                WireFormat.V4,
+                EntryKind.ENCRYPTION_KEY,
+                false,
+                KeyPublication.computeClientId(publication.memberIndex()));
+        return createUnsigned(header, sequence, List.of(publication.encode()), List.of())
+                .addSignature(context, memberKey);
+    }
+
+    /** Signs the same gateway's next payloads, without attributes, so that a validator can merge the two envelopes. */
     public Envelope signContinuation(SigningContext context, SigningKey key, List<Bytes> nextPayloads) {
         return createUnsignedContinuation(nextPayloads, List.of()).addSignature(context, key);
     }
 
     /** The chain does not cover signatures, so consecutive envelopes can be created first and signed in parallel. */
-    public Envelope createUnsignedContinuation(List<Bytes> nextPayloads, List<Long> nextDeadlines) {
-        return encodeEnvelope(
-                kind, isOrdered, clientId, getLastLink(), getEndSequence(), nextPayloads, nextDeadlines, UNSIGNED);
+    public Envelope createUnsignedContinuation(List<Bytes> nextPayloads, List<Attributes> nextAttributes) {
+        return encodeEnvelope(getHeader(), getLastLink(), getEndSequence(), nextPayloads, nextAttributes, UNSIGNED);
     }
 
     public Envelope copyWithSignature(SigningContext context, SigningKey key) {
         Envelope copy = decode(Bytes.wrap(encoded.toByteArray()));
         copy.lastLink = getLastLink();
+        copy.payloadDigests = payloadDigests;
         return copy.addSignature(context, key);
     }
 
@@ -170,131 +175,157 @@ public final class Envelope {
             return first;
         }
         List<Bytes> payloads = new ArrayList<>(parts.size());
-        List<Long> deadlines = new ArrayList<>();
+        List<Attributes> attributes = new ArrayList<>(parts.size());
         for (Envelope part : parts) {
-            payloads.addAll(part.payloads);
-            deadlines.addAll(part.deadlines);
+            payloads.addAll(part.content.payloads());
+            attributes.addAll(part.content.attributes());
         }
         return encodeEnvelope(
-                first.kind,
-                first.isOrdered,
-                first.clientId,
-                first.previousLink,
-                first.firstSequence,
+                first.getHeader(),
+                first.content.previousLink(),
+                first.getFirstSequence(),
                 payloads,
-                deadlines,
+                attributes,
                 parts.get(parts.size() - 1).getSignature());
     }
 
     public boolean isContinuationOf(Envelope previous) {
-        return !kind.isRegistration()
-                && kind == previous.kind
-                && isOrdered == previous.isOrdered
-                && hasDeadlines() == previous.hasDeadlines()
-                && firstSequence == previous.getEndSequence()
-                && clientId.equals(previous.clientId)
-                && previousLink.equals(previous.getLastLink());
-    }
-
-    /** Creates an enrolment or a revocation; memberKey belongs to the identity's member. */
-    public static Envelope signRegistration(
-            SigningContext context, SigningKey memberKey, EntryKind kind, ClientIdentity identity) {
-        return sign(context, memberKey, kind, false, identity.computeId(), 0, List.of(identity.encode()));
+        return getKind().usesGatewaySequence()
+                && getFirstSequence() == previous.getEndSequence()
+                && getHeader().equals(previous.getHeader())
+                && (getFormat() != WireFormat.V1 || hasDeadlines() == previous.hasDeadlines())
+                && content.previousLink().equals(previous.getLastLink());
     }
 
     public boolean verifySignature(SigningContext context, VerifyingKey key) {
         return key.verify(createSignedMessage(context), getSignature().toByteArray());
     }
 
-    /** @throws MalformedException if the envelope exceeds a limit of parameters, or needs a higher protocolVersion */
+    /** @throws MalformedException if the envelope exceeds a limit of parameters, or is invalid in protocolVersion */
     public void checkLimits(ProtocolParameters parameters, int protocolVersion) {
-        if (hasDeadlines() && protocolVersion < Committee.EXPIRY_PROTOCOL_VERSION) {
-            throw new MalformedException("a deadline needs protocolVersion=" + Committee.EXPIRY_PROTOCOL_VERSION
-                    + ", which the cluster has not activated");
+        ProtocolRules rules = new ProtocolRules(protocolVersion);
+        if (getFormat() != WireFormat.forRules(rules)) {
+            throw new MalformedException("envelopeFormat=" + getFormat() + "; expected " + WireFormat.forRules(rules)
+                    + ", because the cluster has activated protocolVersion=" + protocolVersion);
         }
-        if (kind == EntryKind.CANCELLATION
-                && protocolVersion < Committee.TAG_PROTOCOL_VERSION
-                && !payloads.stream().allMatch(Bytes::isEmpty)) {
-            throw new MalformedException("a cancellation's tag needs protocolVersion=" + Committee.TAG_PROTOCOL_VERSION
-                    + ", which the cluster has not activated");
+        if (!rules.hasDeadlines() && hasDeadlines()) {
+            throw new MalformedException("protocolVersion=" + protocolVersion + " has no deadlines");
+        }
+        if (!rules.hasCancellationTags()
+                && getKind() == EntryKind.CANCELLATION
+                && !getPayloads().stream().allMatch(Bytes::isEmpty)) {
+            throw new MalformedException("protocolVersion=" + protocolVersion + " has no tags in cancellations");
         }
         MalformedException.checkRange("envelopeBytes", encoded.getLength(), 0, parameters.maxEnvelopeBytes());
-        for (Bytes payload : payloads) {
+        for (Bytes payload : getPayloads()) {
             MalformedException.checkRange("payloadBytes", payload.getLength(), 0, parameters.maxPayloadBytes());
         }
     }
 
     /** The subject of an enrolment or revocation. */
     public ClientIdentity decodeIdentity() {
-        return ByteReader.decode(payloads.get(0), ClientIdentity::read);
+        return ByteReader.decode(getPayloads().get(0), ClientIdentity::read);
+    }
+
+    /** The content of an envelope of kind {@link EntryKind#ENCRYPTION_KEY}. */
+    public KeyPublication decodeKeyPublication() {
+        return ByteReader.decode(getPayloads().get(0), KeyPublication::read);
+    }
+
+    /** The session that an envelope of kind {@link EntryKind#OPEN_SESSION} opens. */
+    public SessionId decodeOpenedSessionId() {
+        return getSessionId().createSuccessor(new ByteReader(getPayloads().get(0)).readLong());
     }
 
     public Bytes getEncoded() {
         return encoded;
     }
 
+    /** What this envelope adds to the size of one with which it is merged. */
+    public int getContentBytes() {
+        return encoded.getLength() - getOverheadBytes(getFormat());
+    }
+
+    public EnvelopeHeader getHeader() {
+        return content.header();
+    }
+
+    public WireFormat getFormat() {
+        return getHeader().format();
+    }
+
     public EntryKind getKind() {
-        return kind;
+        return getHeader().kind();
     }
 
     public boolean isOrdered() {
-        return isOrdered;
+        return getHeader().isOrdered();
     }
 
     public Digest getClientId() {
-        return clientId;
+        return getHeader().clientId();
+    }
+
+    public SessionId getSessionId() {
+        return getHeader().sessionId();
     }
 
     public long getFirstSequence() {
-        return firstSequence;
-    }
-
-    public List<Bytes> getPayloads() {
-        return payloads;
-    }
-
-    public boolean hasDeadlines() {
-        return !deadlines.isEmpty();
-    }
-
-    /** Returns {@link #NO_DEADLINE} if there is none. */
-    public long getDeadlineMillis(int payloadIndex) {
-        return hasDeadlines() ? deadlines.get(payloadIndex) : NO_DEADLINE;
+        return content.firstSequence();
     }
 
     /** The sequence number after the last payload's. */
     public long getEndSequence() {
-        return firstSequence + payloads.size();
+        return getFirstSequence() + getPayloads().size();
+    }
+
+    /** Slices of {@link #getEncoded}. */
+    public List<Bytes> getPayloads() {
+        return content.payloads();
+    }
+
+    public Attributes getAttributes(int payloadIndex) {
+        return content.attributes().get(payloadIndex);
+    }
+
+    /** The first call hashes every payload. */
+    public Digest getPayloadDigest(int payloadIndex) {
+        List<Digest> digests = payloadDigests;
+        if (digests == null) {
+            Digest[] computed = new Digest[getPayloads().size()];
+            Arrays.setAll(
+                    computed,
+                    index -> Digest.compute(Domain.PAYLOAD, getPayloads().get(index)));
+            digests = List.of(computed);
+            payloadDigests = digests;
+        }
+        return digests.get(payloadIndex);
+    }
+
+    /** Like {@link #getPayloadDigest}, but returns null instead of hashing. */
+    public @Nullable Digest findCachedPayloadDigest(int payloadIndex) {
+        List<Digest> digests = payloadDigests;
+        return digests == null ? null : digests.get(payloadIndex);
+    }
+
+    /** True if any payload has a deadline. */
+    public boolean hasDeadlines() {
+        return content.hasDeadlines();
+    }
+
+    /** Returns {@link #NO_DEADLINE} if there is none. */
+    public long getDeadlineMillis(int payloadIndex) {
+        return getAttributes(payloadIndex).getDeadlineMillis();
     }
 
     private Bytes getSignature() {
         return encoded.slice(encoded.getLength() - SIGNATURE_BYTES, SIGNATURE_BYTES);
     }
 
-    private Bytes readDeadlineAndPayload(ByteReader reader) {
-        deadlines.add(reader.readCounter("deadlineMillis"));
-        return reader.readBytes();
-    }
-
-    /** Each link binds everything that decides its instruction's effect, so no merge or split can change that. */
     private Digest getLastLink() {
         Digest link = lastLink;
         if (link == null) {
-            link = previousLink;
-            // Under one tag, a deadline could be moved into its payload without invalidating the signature.
-            Bytes tag = (hasDeadlines() ? Domain.DEADLINE_LINK : Domain.ENVELOPE_LINK).getTag();
-            for (int index = 0; index < payloads.size(); index++) {
-                ByteWriter prefix = new ByteWriter(tag.getLength() + Digest.SIZE_BYTES + 2 + 2 * Long.BYTES)
-                        .writeFixedBytes(tag)
-                        .writeDigest(link)
-                        .writeUnsignedByte(kind.getCode())
-                        .writeBoolean(isOrdered)
-                        .writeLong(firstSequence + index);
-                if (hasDeadlines()) {
-                    prefix.writeLong(deadlines.get(index));
-                }
-                link = Digest.computeSha256(prefix.toBytes(), payloads.get(index));
-            }
+            link = content.computeLastLink(this::getPayloadDigest);
             lastLink = link;
         }
         return link;
@@ -304,7 +335,7 @@ public final class Envelope {
         return context.createMessage(
                 Domain.ENVELOPE,
                 new ByteWriter(2 * Digest.SIZE_BYTES)
-                        .writeDigest(clientId)
+                        .writeDigest(getClientId())
                         .writeDigest(getLastLink())
                         .toBytes());
     }
@@ -317,34 +348,15 @@ public final class Envelope {
     }
 
     private static Envelope encodeEnvelope(
-            EntryKind kind,
-            boolean isOrdered,
-            Digest clientId,
+            EnvelopeHeader header,
             Digest previousLink,
             long firstSequence,
             List<Bytes> payloads,
-            List<Long> deadlines,
+            List<Attributes> attributes,
             Bytes signature) {
-        if (!deadlines.isEmpty()) {
-            MalformedException.checkRange("deadlineCount", deadlines.size(), payloads.size(), payloads.size());
-        }
-        int sizeBytes = OVERHEAD_BYTES + deadlines.size() * Long.BYTES;
-        for (Bytes payload : payloads) {
-            sizeBytes += Integer.BYTES + payload.getLength();
-        }
-        ByteWriter writer = new ByteWriter(sizeBytes)
-                .writeUnsignedByte(kind.getCode())
-                .writeUnsignedByte((isOrdered ? ORDERED_FLAG : 0) | (deadlines.isEmpty() ? 0 : DEADLINE_FLAG))
-                .writeDigest(clientId)
-                .writeDigest(previousLink)
-                .writeLong(firstSequence)
-                .writeInt(payloads.size());
-        for (int index = 0; index < payloads.size(); index++) {
-            if (!deadlines.isEmpty()) {
-                writer.writeLong(deadlines.get(index));
-            }
-            writer.writeBytes(payloads.get(index));
-        }
-        return decode(writer.writeFixedBytes(signature).toBytes());
+        List<Attributes> allAttributes =
+                attributes.isEmpty() ? Collections.nCopies(payloads.size(), Attributes.NONE) : attributes;
+        return decode(new EnvelopeContent(header, previousLink, firstSequence, payloads, allAttributes)
+                .encodeWithSignature(signature));
     }
 }

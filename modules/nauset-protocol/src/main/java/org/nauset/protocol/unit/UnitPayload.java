@@ -10,6 +10,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -123,7 +124,7 @@ public final class UnitPayload {
 
     private static @Nullable Envelope decodeOrSkip(Bytes frame, ProtocolParameters parameters, int protocolVersion) {
         // An exception for each of thousands of tiny frames would occupy an event loop.
-        if (frame.getLength() < Envelope.OVERHEAD_BYTES) {
+        if (frame.getLength() < Envelope.getOverheadBytes(WireFormat.V1)) {
             return null;
         }
         try {

@@ -16,7 +16,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 public final class UnitPayloadBuilder {
     private static final class Run {
         final List<Envelope> parts = new ArrayList<>();
-        int sizeBytes = Envelope.OVERHEAD_BYTES;
+        int contentBytes;
         int payloadCount;
     }
 
@@ -40,11 +40,9 @@ public final class UnitPayloadBuilder {
     /** Returns false, with no change, if envelope does not fit. */
     public boolean addEnvelope(Envelope envelope) {
         int payloadCount = envelope.getPayloads().size();
-        int contentBytes = envelope.getEncoded().getLength() - Envelope.OVERHEAD_BYTES;
+        int contentBytes = envelope.getContentBytes();
         Integer latestIndex = latestRunIndexes.get(envelope.getClientId());
-        int runIndex = latestIndex != null && canExtend(runs.get(latestIndex), envelope, contentBytes)
-                ? latestIndex
-                : runs.size();
+        int runIndex = latestIndex != null && canExtend(runs.get(latestIndex), envelope) ? latestIndex : runs.size();
         int addedBytes = runIndex < runs.size() ? contentBytes : UnitPayload.getFramedBytes(envelope);
         boolean displacesClock = isClockSpaceReserved
                 && !runs.isEmpty()
@@ -62,7 +60,7 @@ public final class UnitPayloadBuilder {
         }
         Run run = runs.get(runIndex);
         run.parts.add(envelope);
-        run.sizeBytes += contentBytes;
+        run.contentBytes += contentBytes;
         run.payloadCount += payloadCount;
         runIndexes.add(runIndex);
         unitBytes += addedBytes;
@@ -92,9 +90,9 @@ public final class UnitPayloadBuilder {
         return runIndexes;
     }
 
-    private boolean canExtend(Run run, Envelope envelope, int contentBytes) {
+    private boolean canExtend(Run run, Envelope envelope) {
         return run.payloadCount + envelope.getPayloads().size() <= ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS
-                && run.sizeBytes + contentBytes <= parameters.maxEnvelopeBytes()
+                && run.contentBytes + envelope.getEncoded().getLength() <= parameters.maxEnvelopeBytes()
                 && envelope.isContinuationOf(run.parts.get(run.parts.size() - 1));
     }
 }

@@ -92,9 +92,10 @@ class ReceiptTest {
         checkpoint.verifySignature(SampleValues.CONTEXT, publicKey);
         assertThatThrownBy(() -> checkpoint.verifySignature(new SigningContext(Digest.ZERO, 0), publicKey))
                 .isInstanceOf(MalformedException.class);
-        for (int offset = 0; offset < BlockHeader.SIZE_BYTES; offset++) {
-            Checkpoint altered = ByteReader.decode(SampleValues.flipBit(checkpoint.encode(), offset), Checkpoint::read);
-            assertThatThrownBy(() -> altered.verifySignature(SampleValues.CONTEXT, publicKey))
+        for (int offset = 0; offset < header.getEncodedBytes(); offset++) {
+            Bytes altered = SampleValues.flipBit(checkpoint.encode(), offset);
+            assertThatThrownBy(() -> ByteReader.decode(altered, Checkpoint::read)
+                            .verifySignature(SampleValues.CONTEXT, publicKey))
                     .isInstanceOf(MalformedException.class);
         }
     }

@@ -184,7 +184,7 @@ public final class SampleValues {
                 createDigest(),
                 firstPosition,
                 entryCount,
-                entries.stream().mapToLong(entry -> entry.payload().getLength()).sum(),
+                entries.stream().mapToLong(Entry::getContentBytes).sum(),
                 tree.getRoot(),
                 BatchUnit.computeBatchDigest(batch),
                 createCounter(),

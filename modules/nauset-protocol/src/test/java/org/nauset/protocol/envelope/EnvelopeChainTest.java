@@ -99,7 +99,8 @@ class EnvelopeChainTest {
     }
 
     private Envelope signWithDeadline(Envelope previous, long deadlineMillis) {
-        return previous.createUnsignedContinuation(parsePayloads("aa"), List.of(deadlineMillis))
+        return previous.createUnsignedContinuation(
+                        parsePayloads("aa"), List.of(Attributes.NONE.withDeadlineMillis(deadlineMillis)))
                 .copyWithSignature(context, key);
     }
 

@@ -60,12 +60,12 @@ class EnvelopeValidityTest {
         assertThatThrownBy(() -> signEnvelope(EntryKind.CANCELLATION, 0, List.of(samples.createBytes(1))))
                 .hasMessageContaining("cancellationBytes=1");
         assertThatThrownBy(() -> signEnvelope(EntryKind.ENROLMENT, 1, List.of(gateway.encode())))
-                .hasMessageContaining("expected sequence 0");
+                .hasMessageContaining("firstSequence=1");
         assertThatThrownBy(() -> signEnvelope(
                         EntryKind.REVOCATION,
                         0,
                         List.of(samples.createIdentity().encode())))
-                .hasMessageContaining("that ID's identity");
+                .hasMessageContaining("expected its payload's clientId");
         assertThat(signEnvelope(EntryKind.REVOCATION, 0, List.of(gateway.encode()))
                         .decodeIdentity())
                 .isEqualTo(gateway);
@@ -79,7 +79,7 @@ class EnvelopeValidityTest {
 
         tagged.checkLimits(parameters, ProtocolRules.TAG_VERSION);
         assertThatThrownBy(() -> tagged.checkLimits(parameters, ProtocolRules.DEADLINE_VERSION))
-                .hasMessageContaining("needs protocolVersion=3");
+                .hasMessageContaining("protocolVersion=2 has no tags");
         assertThatThrownBy(() -> signEnvelope(EntryKind.CANCELLATION, 0, List.of(Envelope.EXPIRY_MARKER)))
                 .hasMessageContaining("cancellationBytes=7");
     }

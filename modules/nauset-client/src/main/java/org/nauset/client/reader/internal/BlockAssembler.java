@@ -55,7 +55,7 @@ final class BlockAssembler {
                 "nextPosition", nextPosition, header.firstPosition(), header.getEndPosition() - 1);
         checkpoint = current;
         entries = entries.concat(chunk.getEntries());
-        if (entries.size() < BlockBuffer.computeEncodedBytes(header)) {
+        if (entries.size() < header.computeEntriesBytes()) {
             return null;
         }
         EncodedBlock block = new EncodedBlock(current, entries);

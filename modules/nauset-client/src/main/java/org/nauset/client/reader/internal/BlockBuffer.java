@@ -25,10 +25,6 @@ final class BlockBuffer {
         this.output = output;
     }
 
-    static long computeEncodedBytes(BlockHeader header) {
-        return header.payloadBytes() + (long) header.entryCount() * Entry.OVERHEAD_BYTES;
-    }
-
     /** Returns false if block, which must be whole, is a duplicate. */
     boolean addBlock(EntryBlock block) {
         BlockHeader header = block.checkpoint().header();
@@ -36,7 +32,7 @@ final class BlockBuffer {
                 || earlyBlocks.putIfAbsent(header.firstPosition(), block) != null) {
             return false;
         }
-        totalBytes += computeEncodedBytes(header);
+        totalBytes += header.computeEntriesBytes();
         while (getGapEndPosition() <= receivedPosition) {
             deliverBlock(earlyBlocks.pollFirstEntry().getValue());
         }
@@ -45,8 +41,8 @@ final class BlockBuffer {
 
     void recordConsumption(BlockHeader header) {
         consumedPosition = header.getEndPosition();
-        deliveredBytes -= computeEncodedBytes(header);
-        totalBytes -= computeEncodedBytes(header);
+        deliveredBytes -= header.computeEntriesBytes();
+        totalBytes -= header.computeEntriesBytes();
     }
 
     long getConsumedPosition() {
@@ -77,7 +73,7 @@ final class BlockBuffer {
         List<Entry> entries =
                 block.entries().subList((int) (receivedPosition - header.firstPosition()), header.entryCount());
         receivedPosition = header.getEndPosition();
-        deliveredBytes += computeEncodedBytes(header);
+        deliveredBytes += header.computeEntriesBytes();
         output.accept(new EntryBlock(block.checkpoint(), entries));
     }
 }

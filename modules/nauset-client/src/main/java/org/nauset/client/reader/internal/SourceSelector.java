@@ -200,8 +200,8 @@ final class SourceSelector {
             }
         }
         stream.link.failureCount = 0;
-        rangeEntryCount = Math.max(
-                header.entryCount(), RANGE_BYTES * header.entryCount() / BlockBuffer.computeEncodedBytes(header));
+        rangeEntryCount =
+                Math.max(header.entryCount(), RANGE_BYTES * header.entryCount() / header.computeEntriesBytes());
     }
 
     void handleConsumption(BlockHeader header) {

@@ -47,7 +47,7 @@ class ResponseLimitTest {
             cluster.getValidator(0).extraResponses = responses;
             GatewayPorts ports = new NetworkGatewayPorts(cluster.getContext(), cluster.getGatewayCredentials(0));
             Envelope envelope = Envelope.createUnsigned(
-                    EntryKind.INSTRUCTION, false, ports.getIdentity().computeId(), 0, List.of(Bytes.EMPTY), List.of());
+                    EntryKind.INSTRUCTION, false, ports.getIdentity().computeId(), 0, List.of(Bytes.EMPTY));
             CompletableFuture<ClientException> failure = new CompletableFuture<>();
             GatewayConnection.Listener listener = new GatewayConnection.Listener() {
                 @Override

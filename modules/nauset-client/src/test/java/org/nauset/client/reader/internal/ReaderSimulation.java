@@ -31,7 +31,7 @@ final class ReaderSimulation implements ReaderPort {
     private static final int TICK_MILLIS = 10;
     private static final int BLOCK_MILLIS = 50;
     private static final int BLOCK_ENTRY_COUNT = 2000;
-    private static final long BLOCK_BYTES = BlockBuffer.computeEncodedBytes(createHeader(0));
+    private static final long BLOCK_BYTES = createHeader(0).computeEntriesBytes();
     private static final long STATUS_TIMEOUT_MILLIS = 5000;
     private static final double INITIAL_WINDOW_BYTES = 14_600;
     private static final double MAX_WINDOW_BYTES = 3 << 20;

@@ -90,6 +90,8 @@ public final class ClientModel {
         return isRevoked
                 || changes.isRemoved(memberIndex)
                 || switch (envelope.getKind()) {
+                    case OPEN_SESSION, UNDELIVERABLE, ENCRYPTION_KEY ->
+                        throw new IllegalStateException("the workload signs no such envelope");
                     case ENROLMENT -> isEnrolled;
                     case REVOCATION -> false;
                     case INSTRUCTION, CANCELLATION ->

@@ -15,8 +15,11 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** Wrong clocks and stalls. */
@@ -636,12 +639,14 @@ class BlockTimeTest {
     /** The validator's index is also the sequence number. */
     private void submitWithDeadline(int index, long deadlineMillis) {
         Envelope envelope = Envelope.createUnsigned(
-                        EntryKind.INSTRUCTION,
-                        /* isOrdered= */ false,
-                        cluster.getGateway().computeId(),
+                        new EnvelopeHeader(
+                                WireFormat.NEWEST,
+                                EntryKind.INSTRUCTION,
+                                false,
+                                cluster.getGateway().computeId()),
                         index,
                         List.of(ScriptedCluster.encodeText("pay")),
-                        List.of(deadlineMillis))
+                        List.of(Attributes.NONE.withDeadlineMillis(deadlineMillis)))
                 .copyWithSignature(
                         cluster.getSigningContext(), cluster.keys.gatewayKeys().getFirst());
         cluster.submitEnvelope(index, cluster.recordSigned(cluster.getGateway(), envelope));

@@ -1,0 +1,276 @@
+"""Upgrades a cluster of an earlier release one validator at a time, activates the newest protocol version, switches its
+HTTP gateways, and changes its members and keys, all under load. Every payment must be in the order exactly once."""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from http_payer import THREAD_COUNT, HttpPayer, send_request
+from loaded_cluster import Cluster
+from releases import (
+    COMMITS,
+    CURRENT,
+    PREVIOUS,
+    PROTOCOL_VERSIONS,
+    REPOSITORY_ROOT,
+    Program,
+    build_releases,
+    check_contains,
+    check_equal,
+    run_nauset,
+)
+
+# While one of four validators is down, ordering needs each of the others.
+VALIDATOR_COUNT = 4
+ADDED_INDEX = VALIDATOR_COUNT
+REMOVED_INDEX = 3
+REPLACED_INDEX = 2
+DATABASE_PORT_OFFSET = 3 * (ADDED_INDEX + 1)
+
+
+class HttpGateway:
+    """One journal, its instances of the previous and the current release, and the application that pays through them."""
+
+    def __init__(self, cluster: Cluster, name: str, index: int, options: str = ""):
+        self.cluster = cluster
+        self.name = name
+        self.command = f"gateway serve --config gateways/{VALIDATOR_COUNT + index}.toml --state-dir state-{name} {options}"
+        first_port = cluster.base_port + DATABASE_PORT_OFFSET + 1 + 2 * index
+        self.ports = {PREVIOUS: first_port, CURRENT: first_port + 1}
+        self.previous_instance = self.start_instance(PREVIOUS)
+        self.wait_for_status_code(PREVIOUS, 200)
+        self.payer = HttpPayer(cluster.cleanups, name, list(self.ports.values()), Path(f"state-{name}/token"))
+        cluster.payers.append(self.payer)
+
+    def start_instance(self, release: str) -> Program:
+        command = f"{self.command} --listen 127.0.0.1:{self.ports[release]}"
+        return Program(self.cluster.cleanups, f"{self.name}-{release}", release, command)
+
+    def stop_instance(self, instance: Program) -> None:
+        instance.process.terminate()
+        self.cluster.wait_for_exit(instance, None)
+
+    def wait_for_status_code(self, release: str, code: int, text: str = "") -> None:
+        def has_response() -> bool:
+            actual_code, body = send_request(self.ports[release], "GET", "/readyz")
+            return actual_code == code and text in body
+
+        self.cluster.wait_until(f"/readyz of {self.name}-{release} has status_code={code} and text={text!r}", has_response)
+
+    def wait_for_receipts(self) -> None:
+        count = len(self.payer.receipts) + 3 * THREAD_COUNT
+        self.cluster.wait_until(f"{self.name} has receipt_count={count}", lambda: len(self.payer.receipts) >= count)
+
+    def count_migrated_payments(self, start_height: int) -> int:
+        """Those that the previous release saved, and that became final above start_height."""
+        keys = [key for key, port in self.payer.accepting_ports.copy().items() if port == self.ports[PREVIOUS]]
+        self.cluster.wait_until(f"{self.name} has paid its pending keys", lambda: all(key in self.payer.receipts for key in keys))
+        return sum(self.payer.receipts[key]["height"] > start_height for key in keys)
+
+
+def read_files(directory: str) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in Path(directory).rglob("*") if path.is_file()}
+
+
+def count_in_logs(text: str) -> int:
+    return sum(log_file.read_text().count(text) for log_file in Path().glob("validator-*.log"))
+
+
+def run_earlier_releases(cluster: Cluster, releases: list[str]) -> None:
+    """The first creates the cluster. Each orders payments in its newest protocol version, and the last keeps running."""
+    sizes = f"--validators {VALIDATOR_COUNT} --gateways {VALIDATOR_COUNT + 3}"
+    run_nauset(releases[0], f"cluster init --dir . --base-port {cluster.base_port} {sizes}")
+    # From release 0.2.0 on, a new cluster activated its version by itself.
+    cluster.epoch = min(1, PROTOCOL_VERSIONS[releases[0]] - 1)
+    for release in releases:
+        for index in range(VALIDATOR_COUNT):
+            cluster.start_validator(index, release)
+        for index in range(VALIDATOR_COUNT):
+            cluster.wait_until_ready(index)
+        if release != releases[0]:
+            cluster.approve_change(f"--protocol-version {PROTOCOL_VERSIONS[release]}", release)
+        if cluster.epoch > 0:
+            cluster.wait_for_epoch()
+        if release != PREVIOUS:
+            cluster.start_gateway(0, release)
+            cluster.wait_for_receipts()
+            cluster.finish_gateway(0)
+            for index in range(VALIDATOR_COUNT):
+                cluster.stop_validator(index)
+            files = read_files("validators/0")
+            cluster.run_command("validator run --config validators/0/validator.toml", f"run release {PREVIOUS}")
+            check_equal("files are unchanged after the refused start", read_files("validators/0") == files, True)
+
+
+def start_database(cluster: Cluster) -> str:
+    """Returns the journal URL."""
+    port = cluster.base_port + DATABASE_PORT_OFFSET
+    with open("database.log", "w") as log:
+        database = subprocess.Popen([REPOSITORY_ROOT / "scripts/run-postgres", "database", str(port)], stdout=log, stderr=log)
+    cluster.cleanups.callback(database.wait)
+    cluster.cleanups.callback(database.send_signal, signal.SIGQUIT)
+    command = ["pg_isready", "--quiet", "-h", "127.0.0.1", "-p", str(port)]
+    cluster.wait_until("PostgreSQL accepts connections", lambda: subprocess.run(command).returncode == 0)
+    return f"jdbc:postgresql://127.0.0.1:{port}/postgres?user=nauset"
+
+
+def upgrade_validators(cluster: Cluster) -> None:
+    # Each release's gateways start at an early and at a late validator of the upgrade.
+    for index, release in enumerate([PREVIOUS, CURRENT, PREVIOUS, CURRENT]):
+        cluster.start_gateway(index, release)
+    cluster.start_reader(PREVIOUS)
+    cluster.start_reader(CURRENT)
+    cluster.wait_for_receipts()
+    cluster.restart_validator(0, CURRENT)
+    # Each release recovers a lost disk while only the other release can serve its snapshot and blocks.
+    cluster.restart_validator(0, CURRENT, delete_data=True)
+    cluster.restart_validator(1, CURRENT)
+    cluster.restart_validator(2, CURRENT)
+    cluster.restart_validator(3, PREVIOUS, delete_data=True)
+    proposal = "reconfigure propose --config members/0/member.toml --output unused --protocol-version 4"
+    cluster.run_command(proposal, "validators of [member-3] lack")
+    cluster.restart_validator(3, CURRENT)
+    cluster.wait_for_receipts()
+    cluster.check_validators([PREVIOUS, CURRENT])
+
+
+def upgrade_clients(cluster: Cluster) -> None:
+    for index in [index for index, gateway in cluster.gateways.items() if gateway.release == PREVIOUS]:
+        cluster.finish_gateway(index)
+        cluster.start_gateway(index, CURRENT)
+    cluster.wait_for_receipts()
+    cluster.verify_receipts(PREVIOUS, [*cluster.receipts.values(), *cluster.gateways[1].read_records()])
+    reader = cluster.readers.pop(PREVIOUS)
+    reader.process.terminate()
+    cluster.wait_for_exit(reader, None)
+    cluster.wait_for_output(cluster.readers.values(), reader.count_lines())
+    for previous, current in zip(reader.read_records(), cluster.readers[CURRENT].read_records(), strict=False):
+        check_equal("entry", {name: current[name] for name in previous}, previous)
+
+
+def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], standby_gateways: list[HttpGateway]) -> None:
+    # An instance that starts too early must leave the journal to the previous release.
+    for gateway in restarted_gateways:
+        gateway.stop_instance(gateway.previous_instance)
+        instance = gateway.start_instance(CURRENT)
+        gateway.wait_for_status_code(CURRENT, 503, "protocol_version")
+        gateway.stop_instance(instance)
+        gateway.previous_instance = gateway.start_instance(PREVIOUS)
+    for gateway in standby_gateways:
+        gateway.start_instance(CURRENT)
+        gateway.wait_for_status_code(CURRENT, 503, "protocol_version")
+    gateways = restarted_gateways + standby_gateways
+    for gateway in gateways:
+        gateway.wait_for_receipts()
+
+    start_seconds = time.monotonic()
+    check_contains("approval", cluster.approve_change("--protocol-version 4"), "clients of [member-0, member-1] lack")
+    cluster.wait_for_epoch()
+    for gateway in restarted_gateways:
+        gateway.stop_instance(gateway.previous_instance)
+        gateway.start_instance(CURRENT)
+    for gateway in gateways:
+        gateway.wait_for_receipts()
+    for gateway in standby_gateways:
+        gateway.stop_instance(gateway.previous_instance)
+
+    status = json.loads(run_nauset(CURRENT, "reconfigure status --config reader.toml --export-epochs epochs.json"))
+    check_equal("protocol_version", status["protocol_version"], PROTOCOL_VERSIONS[CURRENT])
+    pending_counts = [gateway.count_migrated_payments(status["start_height"]) for gateway in gateways]
+    for gateway, count in zip(gateways, pending_counts, strict=True):
+        pause_seconds = gateway.payer.compute_pause_seconds(start_seconds)
+        print(f"journal={gateway.name} pending_payment_count={count} pause_seconds={pause_seconds:.1f}", flush=True)
+    check_equal("a journal had pending payments", any(pending_counts), True)
+    # An overlooked client pays nothing.
+    cluster.run_command(f"submit --config gateways/{VALIDATOR_COUNT + 2}.toml --timeout-seconds 3", "nauset", PREVIOUS)
+
+
+def reconfigure_cluster(cluster: Cluster) -> None:
+    directory = f"validators/{ADDED_INDEX}"
+    addresses = [f"127.0.0.1:{cluster.base_port + 3 * ADDED_INDEX + offset}" for offset in range(3)]
+    cluster.run_command(
+        f"validator join --dir {directory} --genesis genesis.json --epochs epochs.json --index {ADDED_INDEX} --name added"
+        + " --peer-address {} --client-address {} --metrics-address {}".format(*addresses)
+    )
+    cluster.start_validator(ADDED_INDEX, CURRENT)
+    cluster.approve_change(f"--announcement {directory}/announcement.json")
+    cluster.wait_for_epoch()
+    cluster.wait_until_ready(ADDED_INDEX)
+
+    directory = f"validators/{REPLACED_INDEX}"
+    shutil.copytree(directory, f"{directory}-old-key", ignore=shutil.ignore_patterns("data"))
+    cluster.run_command(f"validator join --config {directory}/validator.toml --member-key members/{REPLACED_INDEX}/member.key")
+    cluster.finish_gateway(REMOVED_INDEX)
+    cluster.approve_change(f"--announcement {directory}/announcement.json --remove {REMOVED_INDEX}")
+    cluster.wait_for_epoch()
+    cluster.wait_for_receipts()
+    check_refusals(cluster)
+
+    for share_file in Path(directory, "keys").glob("*-share.key"):
+        share_file.unlink()
+    cluster.restart_validator(REPLACED_INDEX, CURRENT, delete_data=True)
+    # Meanwhile a quorum needs both the added validator and the new key.
+    cluster.restart_validator(1, CURRENT)
+
+
+def check_refusals(cluster: Cluster) -> None:
+    cluster.run_command(f"submit --config gateways/{REMOVED_INDEX}.toml", "revoked")
+    cluster.run_command(f"status --config members/{REMOVED_INDEX}/member.toml --validator 0", "NOT_ENROLLED")
+    cluster.wait_for_line(REMOVED_INDEX, "/metrics", 'nauset_role{role="retired"} 1.0')
+    cluster.stop_validator(REMOVED_INDEX)
+
+    cluster.stop_validator(REPLACED_INDEX)
+    refusal = f"not endorsed by validatorIndex={REPLACED_INDEX}"
+    # A peer that entered the epoch before the replaced validator has already logged the refusal once.
+    counts = {text: count_in_logs(text) for text in ("listens on peerAddress", refusal)}
+    cluster.start_validator(REPLACED_INDEX, CURRENT, "-old-key")
+    cluster.wait_until(f"the logs exceed counts={counts}", lambda: all(count_in_logs(text) > counts[text] for text in counts))
+    cluster.run_command(f"status --config reader.toml --validator {REPLACED_INDEX}", refusal)
+    cluster.wait_for_line(REPLACED_INDEX, "/metrics", "nauset_certified_height 0.0")
+
+
+def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
+    run_earlier_releases(cluster, earlier_releases)
+    sqlite = HttpGateway(cluster, "sqlite", 0)
+    postgresql = HttpGateway(cluster, "postgresql", 1, f"--journal-url {start_database(cluster)}")
+    upgrade_validators(cluster)
+    upgrade_clients(cluster)
+    if earlier_releases == [PREVIOUS]:
+        activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[postgresql])
+    else:
+        activate_version(cluster, restarted_gateways=[sqlite, postgresql], standby_gateways=[])
+    reconfigure_cluster(cluster)
+    cluster.finish_clients()
+    revoked_members = {entry["member"] for entry in cluster.check_order() if entry["kind"] == "revocation"}
+    check_equal("revoked_members", revoked_members, {REMOVED_INDEX})
+    cluster.check_validators([CURRENT])
+
+
+def run_command() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--from-release", choices=COMMITS, default=PREVIOUS, help="the release that creates the cluster")
+    parser.add_argument("--base-port", type=int, default=17300, help="the first of 20 ports")
+    arguments = parser.parse_args()
+    earlier_releases = list(COMMITS)[list(COMMITS).index(arguments.from_release) :]
+    os.environ["NAUSET_AOT_CACHE_DIR"] = ""
+    # Fifteen short-lived JVMs may share two cores.
+    os.environ["NAUSET_JAVA_OPTS"] = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
+    build_releases([*earlier_releases, CURRENT])
+    directory = tempfile.mkdtemp(prefix="nauset-upgrade-")
+    print(f"a failure keeps the logs in directory={directory}", flush=True)
+    os.chdir(directory)
+    with ExitStack() as cleanups:
+        run_upgrade(Cluster(cleanups, arguments.base_port), earlier_releases)
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    run_command()

@@ -15,6 +15,7 @@ import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.consensus.verification.UnitVerdicts;
 import org.nauset.protocol.block.BatchUnit;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
@@ -106,6 +107,7 @@ final class BatchExecutor {
         }
         isStarted = false;
         unitIndex = 0;
+        draft.inboxState = ledger.getFormat() == WireFormat.V1 ? null : ledger.copyInboxState();
         ledger.removePendingEnrolments(draft.height);
         return drafts.poll();
     }

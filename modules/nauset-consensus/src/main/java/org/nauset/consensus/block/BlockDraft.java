@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.ledger.InboxState;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.block.Batch;
@@ -24,6 +25,7 @@ import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.unit.UnitReference;
 
 /** A decided batch on its way to a header: executed on the consensus thread, then hashed on a worker. */
@@ -35,7 +37,7 @@ final class BlockDraft {
     }
 
     /** The parts of the header that cost time to compute. */
-    record Digests(MerkleTree tree, long payloadBytes, Digest batchDigest, Digest snapshotDigest) {}
+    record Digests(MerkleTree tree, long payloadBytes, Digest batchDigest, Digest snapshotDigest, Digest inboxRoot) {}
 
     final long height;
     final List<BatchUnit> batch;
@@ -63,6 +65,10 @@ final class BlockDraft {
     /** The state after this block; empty at heights without a snapshot. */
     Bytes snapshotState = Bytes.EMPTY;
 
+    /** The state after this block; null in a protocol version without inboxes. */
+    @Nullable
+    InboxState inboxState;
+
     @Nullable
     Digests digests;
 
@@ -73,16 +79,19 @@ final class BlockDraft {
     }
 
     Digests computeDigests() {
+        MerkleTree tree = new MerkleTree(entries);
         return new Digests(
-                new MerkleTree(entries),
+                tree,
                 entries.stream().mapToLong(Entry::getContentBytes).sum(),
                 new Batch(batch, records).computeDigest(),
-                snapshotState.isEmpty() ? Digest.ZERO : Snapshot.computeStateDigest(snapshotState));
+                snapshotState.isEmpty() ? Digest.ZERO : Snapshot.computeStateDigest(snapshotState),
+                inboxState == null ? Digest.ZERO : inboxState.computeInboxRoot(entries, tree));
     }
 
     BlockHeader createHeader(Digest previousDigest, long firstPosition) {
         Digests computed = Objects.requireNonNull(digests);
         return new BlockHeader(
+                inboxState == null ? WireFormat.V1 : WireFormat.V4,
                 height,
                 previousDigest,
                 firstPosition,
@@ -92,7 +101,9 @@ final class BlockDraft {
                 computed.batchDigest(),
                 timestampMillis,
                 computed.snapshotDigest(),
-                snapshotState.getLength());
+                snapshotState.getLength(),
+                computed.inboxRoot(),
+                inboxState == null ? Digest.ZERO : inboxState.getDirectoryDigest());
     }
 
     CertifiedBlock createBlock(Checkpoint checkpoint) {

@@ -12,15 +12,19 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
 
 /**
  * The state that every validator has after a block, and its snapshot encoding. Format 1 holds the ordering history and the
  * ledger. From the first control record on, format 2 puts the epoch and its change before them. The snapshot of an epoch's
- * last block belongs to the next epoch, and omits that epoch's empty history.
+ * last block belongs to the next epoch, and omits that epoch's empty history. A block of protocol version 4 has format 3,
+ * which adds sessions, inboxes and the key directory to format 2. The block that activates version 4 still has format 2,
+ * because it follows the rules of its own epoch.
  */
 public final class ReplicatedState {
     private static final int INITIAL_FORMAT_VERSION = 1;
     private static final int EPOCH_FORMAT_VERSION = 2;
+    private static final int SESSION_FORMAT_VERSION = 3;
 
     private final Epoch epoch;
     private final OrderingHistory history;
@@ -28,8 +32,8 @@ public final class ReplicatedState {
     private ChangeState change = ChangeState.INITIAL;
 
     /** The fields of a snapshot that can be read without its committee. */
-    public record SnapshotPrefix(int epoch, ChangeState change, boolean hasHistory) {
-        private static final SnapshotPrefix INITIAL = new SnapshotPrefix(0, ChangeState.INITIAL, true);
+    public record SnapshotPrefix(int epoch, ChangeState change, boolean hasHistory, WireFormat ledgerFormat) {
+        private static final SnapshotPrefix INITIAL = new SnapshotPrefix(0, ChangeState.INITIAL, true, WireFormat.V1);
 
         public static SnapshotPrefix decode(Snapshot snapshot) {
             return read(new ByteReader(snapshot.state()));
@@ -37,20 +41,25 @@ public final class ReplicatedState {
 
         private static SnapshotPrefix read(ByteReader reader) {
             long version = MalformedException.checkRange(
-                    "snapshotFormatVersion", reader.readUnsignedShort(), INITIAL_FORMAT_VERSION, EPOCH_FORMAT_VERSION);
+                    "snapshotFormatVersion",
+                    reader.readUnsignedShort(),
+                    INITIAL_FORMAT_VERSION,
+                    SESSION_FORMAT_VERSION);
             return version == INITIAL_FORMAT_VERSION
                     ? INITIAL
                     : new SnapshotPrefix(
                             reader.readCount("epoch", Integer.MAX_VALUE),
                             ChangeState.read(reader),
-                            reader.readBoolean());
+                            reader.readBoolean(),
+                            version == EPOCH_FORMAT_VERSION ? WireFormat.V1 : WireFormat.V4);
         }
 
         private void write(ByteWriter writer) {
             if (equals(INITIAL)) {
                 writer.writeUnsignedShort(INITIAL_FORMAT_VERSION);
             } else {
-                change.write(writer.writeUnsignedShort(EPOCH_FORMAT_VERSION).writeInt(epoch));
+                int version = ledgerFormat == WireFormat.V1 ? EPOCH_FORMAT_VERSION : SESSION_FORMAT_VERSION;
+                change.write(writer.writeUnsignedShort(version).writeInt(epoch));
                 writer.writeBoolean(hasHistory);
             }
         }
@@ -91,7 +100,7 @@ public final class ReplicatedState {
         if (prefix.hasHistory()) {
             history.readSnapshot(reader);
         }
-        ledger.readSnapshot(reader);
+        ledger.readSnapshot(reader, prefix.ledgerFormat());
     }
 
     /** True once the record that ends the epoch has been executed. */
@@ -103,9 +112,9 @@ public final class ReplicatedState {
     Bytes encodeSnapshot() {
         ByteWriter writer = new ByteWriter(1 << 16);
         if (isEpochComplete()) {
-            new SnapshotPrefix(epoch.getNumber() + 1, ChangeState.INITIAL, false).write(writer);
+            new SnapshotPrefix(epoch.getNumber() + 1, ChangeState.INITIAL, false, ledger.getFormat()).write(writer);
         } else {
-            new SnapshotPrefix(epoch.getNumber(), change, true).write(writer);
+            new SnapshotPrefix(epoch.getNumber(), change, true, ledger.getFormat()).write(writer);
             history.writeSnapshot(writer);
         }
         ledger.writeSnapshot(writer);

@@ -60,6 +60,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
         boolean isCopyOf(Envelope accepted) {
             if (accepted.getFirstSequence() < envelope.getFirstSequence()
                     || accepted.getEndSequence() > envelope.getEndSequence()
+                    || !accepted.getSessionId().equals(envelope.getSessionId())
                     || forgers.get(creator)) {
                 return false;
             }
@@ -89,7 +90,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
         }
 
         void addEnvelope(Envelope envelope, int creator) {
-            if (!envelope.getKind().isRegistration()) {
+            if (envelope.getKind().usesGatewaySequence()) {
                 candidatesByGateway.compute(
                         envelope.getClientId(),
                         (_, next) -> next != null && next.listLength == MAX_CANDIDATES_PER_GATEWAY
@@ -166,7 +167,10 @@ public final class AncestorEnvelopes implements UnitAncestry {
     @Override
     public boolean isFinal(Envelope envelope) {
         ClientRecord gateway = registry.findClient(envelope.getClientId());
-        return gateway != null && !envelope.getKind().isRegistration() && gateway.areSequencesFinal(envelope);
+        return gateway != null
+                && envelope.getKind().usesGatewaySequence()
+                && !envelope.isSupersededBy(gateway.getSessionId())
+                && gateway.areSequencesFinal(envelope);
     }
 
     /** The outcome that every later block would give the envelope, or null if one could still make an entry of it. */
@@ -179,7 +183,10 @@ public final class AncestorEnvelopes implements UnitAncestry {
                 || envelope.getKind() == (client.isRevoked() ? EntryKind.REVOCATION : EntryKind.ENROLMENT)) {
             return EnvelopeOutcome.UNKNOWN;
         }
-        return client.isRevoked() ? EnvelopeOutcome.REVOKED : null;
+        if (client.isRevoked()) {
+            return EnvelopeOutcome.REVOKED;
+        }
+        return envelope.isSupersededBy(client.getSessionId()) ? EnvelopeOutcome.WRONG_SESSION : null;
     }
 
     /** No copy is pending any longer. */
@@ -189,7 +196,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
 
     @Override
     public @Nullable Copy findCopy(Envelope envelope) {
-        if (!envelope.getKind().isRegistration()) {
+        if (envelope.getKind().usesGatewaySequence()) {
             for (Generation generation : generations) {
                 if (generation.containsCopy(envelope)) {
                     return generation;

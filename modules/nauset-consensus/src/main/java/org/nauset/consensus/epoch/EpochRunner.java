@@ -115,7 +115,7 @@ public final class EpochRunner {
                 secrets,
                 proofs,
                 ledger,
-                new RegistrationFilter(ports.envelopes(), ledger.getRegistry()),
+                new StaleEnvelopeFilter(ports.envelopes(), ledger.getRegistry()),
                 directory,
                 ports);
         proofExchange = new ProofExchange(proofs, ports);

@@ -17,7 +17,7 @@ record RunnerContext(
         EpochSecrets secrets,
         StoredProofs proofs,
         Ledger ledger,
-        RegistrationFilter envelopes,
+        StaleEnvelopeFilter envelopes,
         PeerDirectory directory,
         RunnerPorts ports) {
     CoreSettings createSettings(Committee committee) {

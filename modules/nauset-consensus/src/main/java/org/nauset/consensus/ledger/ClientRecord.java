@@ -2,6 +2,7 @@ package org.nauset.consensus.ledger;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.protocol.block.Entry;
@@ -12,6 +13,8 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
 
 /** The state of one gateway or reader. The consensus thread writes it; the public methods are thread-safe. */
@@ -27,6 +30,10 @@ public final class ClientRecord {
     private volatile long lowestOpenSequence;
     /** The final sequence numbers above lowestOpenSequence. Null while there is none, as for most gateways. */
     private @Nullable SequenceRuns finalSequences;
+
+    private volatile SessionId sessionId = SessionId.NONE;
+    /** The number of the newest session that has used a sequence number, or 0. */
+    private long usedSession;
 
     // These two fields are local, not part of a snapshot. The monitor of this object guards them.
     private long lastPosition = -1;
@@ -70,7 +77,11 @@ public final class ClientRecord {
         return lowestOpenSequence;
     }
 
-    /** The monitor of this object excludes changes to finalSequences. */
+    public SessionId getSessionId() {
+        return sessionId;
+    }
+
+    /** Also true for a number that a session's start has freed. The monitor of this object excludes changes to finalSequences. */
     public synchronized boolean isSequenceFinal(long sequence) {
         return isFinal(sequence);
     }
@@ -99,6 +110,16 @@ public final class ClientRecord {
                             (int) (run.firstSequence() - baseSequence), (int) (run.endSequence() - baseSequence)));
         }
         return offsets;
+    }
+
+    /** An instruction or cancellation without a session is valid in every session. Opening one is a compare-and-set. */
+    boolean acceptsSession(Envelope envelope) {
+        return envelope.getSessionId().equals(sessionId) || !envelope.isBoundToSession();
+    }
+
+    SessionStart createSessionStart(SessionId openedId) {
+        return new SessionStart(
+                openedId, finalSequences == null ? lowestOpenSequence : finalSequences.getEndSequence(), usedSession);
     }
 
     boolean isFinal(long sequence) {
@@ -132,8 +153,16 @@ public final class ClientRecord {
         nextOrdinal = entry.ordinal() + 1;
         if (entry.kind() == EntryKind.REVOCATION) {
             isRevoked = true;
-        } else if (entry.kind() != EntryKind.ENROLMENT) {
+        } else if (entry.kind() == EntryKind.OPEN_SESSION) {
+            SessionStart start = Objects.requireNonNull(entry.attributes().getSessionStart());
+            sessionId = start.sessionId();
+            lowestOpenSequence = start.firstSequence();
+            finalSequences = null;
+        } else if (entry.kind().usesGatewaySequence()) {
             markFinal(entry.sequence());
+            if (entry.attributes().hasSessionRequestDigest()) {
+                usedSession = sessionId.number();
+            }
         }
     }
 
@@ -165,6 +194,16 @@ public final class ClientRecord {
             endOffset = MalformedException.checkRange("endOffset", reader.readInt(), firstOffset + 1, sequenceWindow);
             addFinalRange(base + firstOffset, base + endOffset);
         }
+    }
+
+    void writeSessionState(ByteWriter writer) {
+        sessionId.write(writer);
+        writer.writeLong(usedSession);
+    }
+
+    void readSessionState(ByteReader reader) {
+        sessionId = SessionId.read(reader);
+        usedSession = reader.readCounter("usedSession");
     }
 
     private void markFinal(long sequence) {

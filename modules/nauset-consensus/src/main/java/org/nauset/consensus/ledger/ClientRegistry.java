@@ -8,14 +8,18 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Committee;
@@ -24,6 +28,7 @@ import org.nauset.protocol.genesis.Committee;
 public final class ClientRegistry {
     private record PendingEnrolment(ClientRecord gateway, long height) {}
 
+    private final KeyDirectory directory;
     private volatile ClusterContext cluster;
     private final Map<Digest, ClientRecord> recordsById = new ConcurrentHashMap<>();
     /** In order of registration, which is the same on every validator. */
@@ -47,7 +52,8 @@ public final class ClientRegistry {
     private int maxGapsPerMember;
     private volatile long certifiedEndPosition;
 
-    ClientRegistry(ClusterContext cluster, int maxGapsPerMember) {
+    ClientRegistry(ClusterContext cluster, int maxGapsPerMember, KeyDirectory directory) {
+        this.directory = directory;
         enterEpoch(cluster, maxGapsPerMember);
         cluster.getClusterGenesis().initialClients().forEach(this::registerClient);
     }
@@ -69,16 +75,18 @@ public final class ClientRegistry {
         return client == null ? 0 : client.getMinCertifiedEntryCount(certifiedEndPosition);
     }
 
-    /** Checks the gateway's signature, or for a registration the member's signature and the subject's key. */
+    /** Checks the gateway's signature, or the member's signature and the key that it registers or publishes. */
     public Verdict verifyEnvelope(Envelope envelope) {
         boolean isValid;
         if (envelope.getKind().isRegistration()) {
             ClientIdentity identity = envelope.decodeIdentity();
-            VerifyingKey memberKey = cluster.findMemberKey(identity.memberIndex());
-            isValid = memberKey != null
-                    && envelope.verifySignature(cluster.getSigningContext(), memberKey)
+            isValid = verifyMemberSignature(envelope, identity.memberIndex())
                     && cluster.getSchemes()
                             .isAdmissibleEd25519Key(identity.publicKey().toByteArray());
+        } else if (envelope.getKind() == EntryKind.ENCRYPTION_KEY) {
+            KeyPublication publication = envelope.decodeKeyPublication();
+            isValid = verifyMemberSignature(envelope, publication.memberIndex())
+                    && HpkeKeys.isAdmissibleKey(publication.publicKey().toByteArray());
         } else {
             // Read first, because a gateway is registered before its pending enrolment is removed.
             PendingEnrolment pending = pendingEnrolments.get(envelope.getClientId());
@@ -96,6 +104,11 @@ public final class ClientRegistry {
      * thread may call it.
      */
     public boolean isObsolete(Envelope envelope) {
+        if (envelope.getKind() == EntryKind.ENCRYPTION_KEY) {
+            EnvelopeOutcome outcome =
+                    directory.findSkipOutcome(envelope, cluster.getCommittee().epoch());
+            return outcome == EnvelopeOutcome.FINAL || outcome == EnvelopeOutcome.REGISTRY_FULL;
+        }
         ClientRecord client = recordsById.get(envelope.getClientId());
         if (client == null) {
             if (!envelope.getKind().isRegistration()) {
@@ -106,7 +119,8 @@ public final class ClientRegistry {
         }
         return client.isRevoked()
                 || envelope.getKind() == EntryKind.ENROLMENT
-                || (!envelope.getKind().isRegistration() && client.areSequencesFinal(envelope));
+                || envelope.isSupersededBy(client.getSessionId())
+                || (envelope.getKind().usesGatewaySequence() && client.areSequencesFinal(envelope));
     }
 
     void enterEpoch(ClusterContext epochCluster, int epochGapsPerMember) {
@@ -190,15 +204,18 @@ public final class ClientRegistry {
         return created;
     }
 
-    void writeSnapshot(ByteWriter writer) {
+    void writeSnapshot(ByteWriter writer, WireFormat format) {
         writer.writeList(records, (client, output) -> {
             client.getIdentity().write(output);
             client.writeState(output);
+            if (format != WireFormat.V1) {
+                client.writeSessionState(output);
+            }
         });
     }
 
     /** The snapshot is of a later state, so it starts with the records that exist here. */
-    void readSnapshot(ByteReader reader) {
+    void readSnapshot(ByteReader reader, WireFormat format) {
         int recordCount = reader.readCount("clientCount", Integer.MAX_VALUE);
         Arrays.fill(gapCounts, 0);
         for (int index = 0; index < recordCount; index++) {
@@ -207,7 +224,15 @@ public final class ClientRegistry {
             ClientRecord client = registerClient(identity);
             client.readState(reader, cluster.getParameters().sequenceWindow());
             gapCounts[identity.memberIndex()] += client.getGapCount();
+            if (format != WireFormat.V1) {
+                client.readSessionState(reader);
+            }
         }
+    }
+
+    private boolean verifyMemberSignature(Envelope envelope, int memberIndex) {
+        VerifyingKey memberKey = cluster.findMemberKey(memberIndex);
+        return memberKey != null && envelope.verifySignature(cluster.getSigningContext(), memberKey);
     }
 
     private int[] getCounts(ClientRole role) {

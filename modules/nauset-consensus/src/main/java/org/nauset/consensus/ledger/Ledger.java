@@ -2,15 +2,21 @@ package org.nauset.consensus.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Committee;
 
 /** Decides which instructions of an ordered envelope become entries, and gives them positions and ordinals. */
 public final class Ledger {
@@ -29,8 +35,10 @@ public final class Ledger {
     /** A protocol rule. */
     private static final int MAX_REVOCATIONS_PER_BLOCK = 4096;
 
+    private final KeyDirectory directory = new KeyDirectory();
+    private final Inboxes inboxes = new Inboxes(directory);
     private final ClientRegistry registry;
-    private int sequenceWindow;
+    private Committee committee;
     private long nextPosition;
     private long blockTimestampMillis;
 
@@ -39,14 +47,16 @@ public final class Ledger {
     }
 
     Ledger(ClusterContext cluster, int maxGapsPerMember) {
-        registry = new ClientRegistry(cluster, maxGapsPerMember);
-        sequenceWindow = cluster.getParameters().sequenceWindow();
+        registry = new ClientRegistry(cluster, maxGapsPerMember, directory);
+        committee = cluster.getCommittee();
+        inboxes.enterEpoch(committee);
     }
 
     /** Applies the members and limits of a later epoch. A snapshot of that epoch must be read next. */
     public void enterEpoch(ClusterContext cluster) {
         registry.enterEpoch(cluster, MAX_GAP_COUNT / cluster.getValidatorCount());
-        sequenceWindow = cluster.getParameters().sequenceWindow();
+        committee = cluster.getCommittee();
+        inboxes.enterEpoch(committee);
     }
 
     /** Sets the time at which deadlines are checked. Returns the block's first entries, which revoke clients of removed members. */
@@ -58,13 +68,15 @@ public final class Ledger {
             entries.add(appendEntry(
                     client,
                     new Entry(
+                            getFormat(),
                             nextPosition,
                             EntryKind.REVOCATION,
                             client.getIdentity().memberIndex(),
                             client.getId(),
                             client.getNextOrdinal(),
                             0,
-                            client.getIdentity().encode())));
+                            client.getIdentity().encode(),
+                            Attributes.NONE)));
         }
         return entries;
     }
@@ -98,7 +110,7 @@ public final class Ledger {
      */
     public @Nullable EnvelopeOutcome executeEnvelope(Envelope envelope, Verdict verdict, EntrySink sink) {
         ClientRecord gateway = null;
-        if (!envelope.getKind().isRegistration()) {
+        if (!envelope.getKind().isSignedByMember()) {
             gateway = registry.findGateway(envelope.getClientId());
             if (gateway == null) {
                 return EnvelopeOutcome.NOT_ENROLLED;
@@ -106,26 +118,43 @@ public final class Ledger {
             if (gateway.isRevoked() || registry.hasRemovedMember(gateway)) {
                 return EnvelopeOutcome.REVOKED;
             }
+            if (!gateway.acceptsSession(envelope)) {
+                return EnvelopeOutcome.WRONG_SESSION;
+            }
         }
         return switch (verdict) {
             case UNKNOWN_CLIENT -> null;
             case INVALID -> EnvelopeOutcome.BAD_SIGNATURE;
             case VALID ->
-                gateway == null ? executeRegistration(envelope, sink) : executeInstructions(envelope, gateway, sink);
+                switch (envelope.getKind()) {
+                    case INSTRUCTION, CANCELLATION ->
+                        executeInstructions(envelope, Objects.requireNonNull(gateway), sink);
+                    case OPEN_SESSION -> openSession(envelope, Objects.requireNonNull(gateway), sink);
+                    case ENROLMENT, REVOCATION -> executeRegistration(envelope, sink);
+                    case ENCRYPTION_KEY -> publishKey(envelope, sink);
+                    case UNDELIVERABLE -> throw new IllegalStateException("no envelope has kind=" + envelope.getKind());
+                };
         };
     }
 
     /** Applies the next entry of a certified block. */
     public void applyEntry(Entry entry) {
+        if (entry.position() != nextPosition) {
+            throw new IllegalStateException(
+                    "certified entry has position=" + entry.position() + "; expected " + nextPosition);
+        }
+        if (entry.kind() == EntryKind.ENCRYPTION_KEY) {
+            appendKeyEntry(entry);
+            return;
+        }
         ClientRecord client = entry.kind().isRegistration()
                 ? registry.registerClient(ByteReader.decode(entry.payload(), ClientIdentity::read))
                 : registry.findGateway(entry.clientId());
-        if (client == null || entry.position() != nextPosition) {
-            throw new IllegalStateException("certified entry at position=" + entry.position() + " of clientId="
-                    + entry.clientId() + " does not follow the local state at position=" + nextPosition);
+        if (client == null) {
+            throw new IllegalStateException("certified entry at position=" + entry.position()
+                    + " has the unknown clientId=" + entry.clientId());
         }
-        registry.applyEntry(client, entry);
-        nextPosition++;
+        appendEntry(client, entry);
     }
 
     /** @param position the position after the last certified entry */
@@ -137,21 +166,40 @@ public final class Ledger {
         return nextPosition;
     }
 
-    public void writeSnapshot(ByteWriter writer) {
-        writer.writeLong(nextPosition);
-        registry.writeSnapshot(writer);
+    /** The format of this epoch's entries, headers and snapshots. */
+    public WireFormat getFormat() {
+        return committee.getWireFormat();
     }
 
-    public void readSnapshot(ByteReader reader) {
+    public InboxState copyInboxState() {
+        return inboxes.copyState();
+    }
+
+    /** Writes the state that {@link #getFormat} has. */
+    public void writeSnapshot(ByteWriter writer) {
+        writer.writeLong(nextPosition);
+        registry.writeSnapshot(writer, getFormat());
+        if (getFormat() != WireFormat.V1) {
+            inboxes.writeSnapshot(writer);
+            directory.writeSnapshot(writer);
+        }
+    }
+
+    /** @param format that of the snapshot's block, which may be the last one of the previous epoch */
+    public void readSnapshot(ByteReader reader, WireFormat format) {
         nextPosition = reader.readCounter("nextPosition");
-        registry.readSnapshot(reader);
+        registry.readSnapshot(reader, format);
+        if (format != WireFormat.V1) {
+            inboxes.readSnapshot(reader);
+            directory.readSnapshot(reader);
+        }
     }
 
     private EnvelopeOutcome executeInstructions(Envelope envelope, ClientRecord gateway, EntrySink sink) {
         for (int index = 0; index < envelope.getPayloads().size(); index++) {
             long sequence = envelope.getFirstSequence() + index;
             long gap = sequence - gateway.getLowestOpenSequence();
-            if (gap >= sequenceWindow) {
+            if (gap >= committee.parameters().sequenceWindow()) {
                 return EnvelopeOutcome.BEYOND_WINDOW;
             }
             if (!gateway.isFinal(sequence)) {
@@ -161,7 +209,9 @@ public final class Ledger {
                 if (!registry.hasRoomForGap(gateway) && gateway.wouldAddGap(sequence)) {
                     return EnvelopeOutcome.BEYOND_WINDOW;
                 }
-                appendEntry(envelope, index, gateway, sink);
+                Entry entry = createEntry(envelope, index, gateway);
+                sink.addEntry(
+                        index, appendEntry(gateway, inboxes.isDeliverable(entry) ? entry : entry.toUndeliverable()));
             }
         }
         return EnvelopeOutcome.FINAL;
@@ -175,17 +225,42 @@ public final class Ledger {
             if (registry.isFull(identity)) {
                 return EnvelopeOutcome.REGISTRY_FULL;
             }
-            appendEntry(envelope, 0, registry.registerClient(identity), sink);
+            client = registry.registerClient(identity);
         } else if (client.isRevoked()) {
             return isRevocation ? EnvelopeOutcome.FINAL : EnvelopeOutcome.REVOKED;
-        } else if (isRevocation) {
-            appendEntry(envelope, 0, client, sink);
+        } else if (!isRevocation) {
+            return EnvelopeOutcome.FINAL;
         }
+        sink.addEntry(0, appendEntry(client, createEntry(envelope, 0, client)));
         return EnvelopeOutcome.FINAL;
     }
 
-    private void appendEntry(Envelope envelope, int payloadIndex, ClientRecord client, EntrySink sink) {
+    private EnvelopeOutcome openSession(Envelope envelope, ClientRecord gateway, EntrySink sink) {
+        SessionStart start = gateway.createSessionStart(envelope.decodeOpenedSessionId());
+        sink.addEntry(0, appendEntry(gateway, createEntry(envelope, 0, gateway).withSessionStart(start)));
+        return EnvelopeOutcome.FINAL;
+    }
+
+    private EnvelopeOutcome publishKey(Envelope envelope, EntrySink sink) {
+        EnvelopeOutcome skipOutcome = directory.findSkipOutcome(envelope, committee.epoch());
+        if (skipOutcome != null) {
+            return skipOutcome;
+        }
         Entry entry = Entry.create(
+                nextPosition,
+                envelope.decodeSigningMember(),
+                envelope.getClientId(),
+                envelope.getFirstSequence(),
+                envelope,
+                0,
+                blockTimestampMillis);
+        appendKeyEntry(entry);
+        sink.addEntry(0, entry);
+        return EnvelopeOutcome.FINAL;
+    }
+
+    private Entry createEntry(Envelope envelope, int payloadIndex, ClientRecord client) {
+        return Entry.create(
                 nextPosition,
                 client.getIdentity().memberIndex(),
                 client.getId(),
@@ -193,12 +268,17 @@ public final class Ledger {
                 envelope,
                 payloadIndex,
                 blockTimestampMillis);
-        sink.addEntry(payloadIndex, appendEntry(client, entry));
+    }
+
+    private void appendKeyEntry(Entry entry) {
+        nextPosition++;
+        directory.addKey(ByteReader.decode(entry.payload(), KeyPublication::read), committee.epoch());
     }
 
     private Entry appendEntry(ClientRecord client, Entry entry) {
         nextPosition++;
         registry.applyEntry(client, entry);
+        inboxes.applyEntry(entry);
         return entry;
     }
 }

@@ -19,6 +19,11 @@ final class SequenceRuns {
         return runsByFirstSequence.size();
     }
 
+    /** The highest number plus 1. The set must not be empty. */
+    long getEndSequence() {
+        return runsByFirstSequence.lastEntry().getValue().endSequence;
+    }
+
     boolean containsSequence(long sequence) {
         Map.Entry<Long, Run> previous = runsByFirstSequence.floorEntry(sequence);
         return previous != null && sequence < previous.getValue().endSequence;

@@ -6,13 +6,17 @@ public enum EnvelopeOutcome {
     FINAL,
     /** It was ordered in another validator's unit, or in a block that this validator fetched or skipped, so only the receipts tell the result. */
     UNKNOWN,
-    /** It is flagged ordered and a lower sequence number was not final. Retryable. */
+    /** It is flagged ordered or is a key publication, and a lower sequence number was not final. Retryable. */
     OUT_OF_ORDER,
     /** A sequence number was sequence_window or more above the lowest one not final. Retryable. */
     BEYOND_WINDOW,
     NOT_ENROLLED,
     REVOKED,
     BAD_SIGNATURE,
-    /** The member has registered as many IDs as the genesis allows. */
-    REGISTRY_FULL
+    /** The member has registered as many IDs as the genesis allows, or published as many keys as one epoch allows. */
+    REGISTRY_FULL,
+    /** Its session ID is not the gateway's. */
+    WRONG_SESSION,
+    /** It was queued when the cluster activated a protocol version with another envelope format. */
+    MALFORMED
 }

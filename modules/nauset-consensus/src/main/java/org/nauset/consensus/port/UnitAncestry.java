@@ -5,7 +5,7 @@ import org.nauset.protocol.envelope.Envelope;
 
 /** What precedes the next own unit in the order. Used on the consensus thread. */
 public interface UnitAncestry {
-    /** An ancestor's envelope with the same gateway and sequence numbers. Its signature may be unchecked. */
+    /** An ancestor's envelope with the same gateway, session and sequence numbers. Its signature may be unchecked. */
     @FunctionalInterface
     interface Copy {
         /** Becomes false once the copy should be in a certified block, whether or not it has become final. */

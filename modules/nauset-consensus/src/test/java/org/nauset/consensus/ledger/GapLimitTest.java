@@ -16,6 +16,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -57,7 +58,7 @@ final class GapLimitTest {
         restored.applyEntry(entries.getFirst());
         ByteWriter writer = new ByteWriter();
         ledger.writeSnapshot(writer);
-        restored.readSnapshot(new ByteReader(writer.toBytes()));
+        restored.readSnapshot(new ByteReader(writer.toBytes()), WireFormat.NEWEST);
 
         for (Ledger current : List.of(ledger, replayed, restored)) {
             assertThat(executeInstructions(current, 0, GATEWAY_COUNT - 1, 5, 0))

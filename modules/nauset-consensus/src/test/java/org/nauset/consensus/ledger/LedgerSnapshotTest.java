@@ -15,6 +15,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 
 class LedgerSnapshotTest {
@@ -51,7 +52,7 @@ class LedgerSnapshotTest {
                     step % 3 == 0 ? EntryKind.REVOCATION : EntryKind.ENROLMENT, samples.createIdentity());
             executing.entries.forEach(replaying.ledger::applyEntry);
             Bytes snapshot = executing.encodeSnapshot();
-            restoring.ledger.readSnapshot(new ByteReader(snapshot));
+            restoring.readSnapshot(snapshot);
 
             assertThat(replaying.encodeSnapshot()).isEqualTo(snapshot);
             assertThat(restoring.encodeSnapshot()).isEqualTo(snapshot);
@@ -83,7 +84,7 @@ class LedgerSnapshotTest {
                 .writeLong(lowestOpenSequence)
                 .writeInt(0);
         TestLedgerState state = new TestLedgerState();
-        state.ledger.readSnapshot(new ByteReader(snapshot.toBytes()));
+        state.ledger.readSnapshot(new ByteReader(snapshot.toBytes()), WireFormat.V1);
         return state;
     }
 }

@@ -1,11 +1,13 @@
 package org.nauset.protocol.crypto;
 
+import java.math.BigInteger;
 import java.util.Optional;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.params.HKDFParameters;
+import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.Pack;
 
@@ -15,6 +17,7 @@ public final class HpkeKeys {
     public static final int PUBLIC_KEY_SIZE_BYTES = 32;
 
     private static final byte[] NO_ASSOCIATED_DATA = new byte[0];
+    private static final BigInteger FIELD_PRIME = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
 
     private HpkeKeys() {}
 
@@ -30,6 +33,15 @@ public final class HpkeKeys {
     public static byte[] derivePublicKey(byte[] seed) {
         HPKE scheme = createScheme();
         return scheme.serializePublicKey(scheme.deriveKeyPair(seed).getPublic());
+    }
+
+    /** True if publicKey is the canonical encoding of a point that does not have small order. */
+    public static boolean isAdmissibleKey(byte[] publicKey) {
+        // X25519 multiplies by a multiple of the cofactor, so with any private key, exactly the points of small order
+        // give zero.
+        return new BigInteger(1, Arrays.reverse(publicKey)).compareTo(FIELD_PRIME) < 0
+                && X25519.calculateAgreement(
+                        new byte[X25519.SCALAR_SIZE], 0, publicKey, 0, new byte[X25519.POINT_SIZE], 0);
     }
 
     /** Returns the encapsulated key followed by the ciphertext; empty if {@code publicKey} has small order. */

@@ -237,6 +237,23 @@ public final class Envelope {
         return getSessionId().createSuccessor(new ByteReader(getPayloads().get(0)).readLong());
     }
 
+    /** The index of the member whose key signs a registration or key publication. */
+    public int decodeSigningMember() {
+        return getKind() == EntryKind.ENCRYPTION_KEY
+                ? decodeKeyPublication().memberIndex()
+                : decodeIdentity().memberIndex();
+    }
+
+    /** True if only a gateway whose session ID equals this envelope's can execute it. */
+    public boolean isBoundToSession() {
+        return !getSessionId().isNone() || getKind() == EntryKind.OPEN_SESSION;
+    }
+
+    /** True if this envelope is bound to a session that has ended once its gateway has currentId. */
+    public boolean isSupersededBy(SessionId currentId) {
+        return isBoundToSession() && getSessionId().number() < currentId.number();
+    }
+
     public Bytes getEncoded() {
         return encoded;
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.version.ProtocolRules;
 
 /**
@@ -48,6 +49,10 @@ public record Committee(
         writer.writeInt(epoch).writeUnsignedShort(protocolVersion);
         parameters.write(writer);
         writer.writeList(members, Member::write).writeUnsignedShort(nextMemberIndex);
+    }
+
+    public WireFormat getWireFormat() {
+        return WireFormat.forRules(getRules());
     }
 
     public ProtocolRules getRules() {

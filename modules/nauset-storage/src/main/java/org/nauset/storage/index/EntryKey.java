@@ -5,11 +5,11 @@ import org.nauset.protocol.encoding.Digest;
 
 /** Names an entry by its client and either its ordinal or its sequence number. */
 public record EntryKey(Digest clientId, boolean isOrdinal, long value) {
-    /** Stands for the sequence number of a registration, which has none. */
+    /** Stands for the sequence number of an entry that uses none. */
     static final long NO_SEQUENCE = -1;
 
     static long getIndexedSequence(Entry entry) {
-        return entry.kind().isRegistration() ? NO_SEQUENCE : entry.sequence();
+        return entry.kind().usesGatewaySequence() ? entry.sequence() : NO_SEQUENCE;
     }
 
     public boolean matchesEntry(Entry entry) {

@@ -19,7 +19,10 @@ import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.storage.file.DamageException;
@@ -31,7 +34,7 @@ import org.nauset.storage.file.Varints;
 /**
  * The bodies of block records. Both kinds hold the checkpoint, the entry sources and the batch. A whole block has no
  * sources and continues with its entries; a built block continues with what its units lack: each entry's member
- * index and ordinal. After epoch 0, the rules for parsing its units precede those.
+ * index and ordinal, and from protocol version 4 on its kind and any session start. After epoch 0, the rules for parsing its units precede those.
  */
 public final class BlockRecords {
     /** A decoded block whose content has not been compared with its checkpoint. */
@@ -47,7 +50,8 @@ public final class BlockRecords {
 
         /** The approximate size of the block with its payloads. */
         public int estimateBytes() {
-            return Math.toIntExact(estimateBodyBytes(this, BYTES_PER_WHOLE_ENTRY)
+            return Math.toIntExact(estimateBodyBytes(
+                            this, Entry.getOverheadBytes(checkpoint.header().format()))
                     + checkpoint.header().payloadBytes());
         }
     }
@@ -56,8 +60,7 @@ public final class BlockRecords {
     private static final int FIXED_BYTES = 512;
 
     private static final int BYTES_PER_UNIT = 128;
-    private static final int BYTES_PER_BUILT_ENTRY = 7;
-    private static final int BYTES_PER_WHOLE_ENTRY = 56;
+    private static final int BYTES_PER_BUILT_ENTRY = 8;
 
     private BlockRecords() {}
 
@@ -77,11 +80,7 @@ public final class BlockRecords {
             if (type == RecordType.EPOCH_BLOCK) {
                 rules.write(writer);
             }
-            for (Entry entry : block.entries()) {
-                Varints.writeVarint(writer, entry.memberIndex());
-                // Both numbers count the client's entries, so their difference is small.
-                Varints.writeVarint(writer, entry.ordinal() - entry.sequence());
-            }
+            block.entries().forEach(entry -> writeBuiltEntry(writer, entry));
         });
     }
 
@@ -203,12 +202,24 @@ public final class BlockRecords {
         return sources.stream().mapToLong(EntrySource::unitLocation).sorted().toArray();
     }
 
+    private static void writeBuiltEntry(ByteWriter writer, Entry entry) {
+        Varints.writeVarint(writer, entry.memberIndex());
+        // Both numbers count the client's entries, so their difference is small.
+        Varints.writeVarint(writer, entry.ordinal() - entry.sequence());
+        if (entry.format() != WireFormat.V1) {
+            writer.writeUnsignedByte(entry.kind().getCode());
+        }
+        if (entry.kind() == EntryKind.OPEN_SESSION) {
+            Objects.requireNonNull(entry.attributes().getSessionStart()).write(writer);
+        }
+    }
+
     private static Entry readBuiltEntry(
             ByteReader reader, BlockHeader header, int entryIndex, Envelope envelope, int payloadIndex) {
         long sequence = envelope.getFirstSequence() + payloadIndex;
         int memberIndex = (int) Varints.readVarint(reader);
         long ordinal = sequence + Varints.readVarint(reader);
-        return Entry.create(
+        Entry entry = Entry.create(
                 header.firstPosition() + entryIndex,
                 memberIndex,
                 envelope.getClientId(),
@@ -216,6 +227,14 @@ public final class BlockRecords {
                 envelope,
                 payloadIndex,
                 header.timestampMillis());
+        if (entry.format() == WireFormat.V1) {
+            return entry;
+        }
+        return switch (EntryKind.read(reader, entry.format())) {
+            case OPEN_SESSION -> entry.withSessionStart(SessionStart.read(reader));
+            case UNDELIVERABLE -> entry.toUndeliverable();
+            default -> entry;
+        };
     }
 
     private static void writePrefix(BlockContent block, List<EntrySource> sources, ByteWriter writer) {

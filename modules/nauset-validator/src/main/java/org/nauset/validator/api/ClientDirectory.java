@@ -8,6 +8,7 @@ import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Verdict;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.grpc.GatewayStatus;
 
@@ -17,18 +18,29 @@ import org.nauset.protocol.grpc.GatewayStatus;
  */
 public interface ClientDirectory {
     /** @param lowestOpenSequence the lowest sequence number that is not final */
-    record ClientState(ClientIdentity identity, boolean isRevoked, long lowestOpenSequence, long nextOrdinal) {
+    record ClientState(
+            ClientIdentity identity,
+            boolean isRevoked,
+            long lowestOpenSequence,
+            long nextOrdinal,
+            SessionId sessionId) {
         /** Reads isRevoked first, so the counters of a revoked client include its revocation. */
         public static ClientState fromRecord(ClientRecord client) {
             return new ClientState(
-                    client.getIdentity(), client.isRevoked(), client.getLowestOpenSequence(), client.getNextOrdinal());
+                    client.getIdentity(),
+                    client.isRevoked(),
+                    client.getLowestOpenSequence(),
+                    client.getNextOrdinal(),
+                    client.getSessionId());
         }
 
         public GatewayStatus.Builder createStatus() {
             return GatewayStatus.newBuilder()
                     .setLowestOpenSequence(lowestOpenSequence)
                     .setNextOrdinal(nextOrdinal)
-                    .setIsRevoked(isRevoked);
+                    .setIsRevoked(isRevoked)
+                    .setSessionNumber(sessionId.number())
+                    .setSessionNonce(sessionId.nonce());
         }
     }
 
@@ -78,13 +90,13 @@ public interface ClientDirectory {
     /** See {@link ClientRegistry#getMinCertifiedEntryCount}. */
     long getMinCertifiedEntryCount(Digest clientId);
 
-    /** Whether an instruction or a cancellation has used up the sequence number. */
+    /** Whether an entry has used up the sequence number, or a session's start has freed it. */
     boolean isSequenceFinal(Digest clientId, long sequence);
 
     /** See {@link ClientRecord#listFinalSequences}. */
     BitSet listFinalSequences(Digest clientId, long baseSequence);
 
-    /** Whether the envelope is validly signed by its enrolled gateway or, for a registration, by its member. */
+    /** Whether the envelope is validly signed by its enrolled gateway or by its member. */
     boolean verifyEnvelope(Envelope envelope);
 
     /** The state of a client that is known to be registered. */

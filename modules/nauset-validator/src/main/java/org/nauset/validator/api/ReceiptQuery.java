@@ -3,6 +3,7 @@ package org.nauset.validator.api;
 import static org.nauset.validator.api.ReceiptBlock.NO_INDEX;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
@@ -13,6 +14,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.ReceiptBatch;
+import org.nauset.validator.api.ClientDirectory.ClientState;
 import org.nauset.validator.api.fairness.FairExecutor;
 
 /** One GetReceipt call. It answers NOT_FOUND only if this validator is current. Its state lists every final number, also before backfill has ended. */
@@ -29,6 +31,9 @@ final class ReceiptQuery {
     private final ArchiveMiss miss;
     private final CallStep memoryStep;
     private final CallStep archiveStep;
+
+    /** The gateway's state at a time when sequence was final. Null until a search of the archive has missed. */
+    private volatile @Nullable ClientState finalState;
 
     ReceiptQuery(
             ApiContext context,
@@ -69,7 +74,7 @@ final class ReceiptQuery {
             int index = block.findFirstIndex(gatewayId);
             for (; index != NO_INDEX && remainingCount > 0; index = block.getNextIndex(index), remainingCount--) {
                 EntryLeaf leaf = block.getLeaf(index);
-                if (leaf.sequence() == sequence && !leaf.kind().isRegistration()) {
+                if (leaf.sequence() == sequence && leaf.kind().usesGatewaySequence()) {
                     responses.sendOnlyMessage(block.createBatch()
                             .addProofs(block.createProof(index))
                             .build());
@@ -90,12 +95,40 @@ final class ReceiptQuery {
             return;
         }
         checkSequenceMayBeFinal();
+        if (isFreedGap(archive)) {
+            throw new RefusalException(
+                    ErrorCode.NOT_FOUND, "sequence=" + sequence + " has no entry: the start of a session has freed it");
+        }
         RefusalException.throwIfPresent(missError);
         if (hasExpired) {
             throw new RefusalException(ServiceStatus.createUnavailableError(
                     "the block of sequence=" + sequence + " is not certified yet"));
         }
         memoryStep.scheduleRetry(miss);
+    }
+
+    /** True if the archive holds every entry that could have used the final sequence number, and none has. */
+    private boolean isFreedGap(BlockArchive archive) {
+        ClientState gateway = Objects.requireNonNullElseGet(
+                finalState, () -> context.clients().getClient(gatewayId));
+        finalState = gateway;
+        if (gateway.sessionId().isNone()) {
+            return false;
+        }
+        long lastPosition = archive.findPositionByOrdinal(gatewayId, gateway.nextOrdinal() - 1);
+        long lastHeight =
+                lastPosition == BlockArchive.NOT_FOUND ? BlockArchive.NOT_FOUND : archive.findHeight(lastPosition);
+        // Backfill may add a block during the lookup, and the lookup may discover damage.
+        return lastHeight != BlockArchive.NOT_FOUND
+                && hasAllBlocks(archive, lastHeight)
+                && archive.findPositionBySequence(gatewayId, sequence) == BlockArchive.NOT_FOUND
+                && hasAllBlocks(archive, lastHeight);
+    }
+
+    private static boolean hasAllBlocks(BlockArchive archive, long lastHeight) {
+        return archive.findMissingHeight(1) > lastHeight
+                && archive.getFirstRetainedHeight() == 1
+                && !archive.hasUnreadableBlocks();
     }
 
     private void checkSequenceMayBeFinal() throws RefusalException {

@@ -24,6 +24,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.validator.api.ClientDirectory.ClientState;
@@ -55,7 +56,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     }
 
     void enrolClient(ClientIdentity identity) {
-        clients.put(identity.computeId(), new ClientState(identity, false, 0, 0));
+        clients.put(identity.computeId(), new ClientState(identity, false, 0, 0, SessionId.NONE));
     }
 
     /** Applies entryCount entries of each client, interleaved, and returns their block without storing it. */
@@ -80,7 +81,8 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
                                 client.identity(),
                                 kind == EntryKind.REVOCATION,
                                 kind.isRegistration() ? sequence : sequence + 1,
-                                client.nextOrdinal() + 1));
+                                client.nextOrdinal() + 1,
+                                client.sessionId()));
             }
         }
         MerkleTree tree = new MerkleTree(entries);
@@ -99,6 +101,13 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
         nextPosition = header.getEndPosition();
         return new CertifiedBlock(
                 new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])), List.of(), entries, tree);
+    }
+
+    /** Frees the sequence numbers below firstSequence. The entry of the session's start is left to the caller. */
+    void startSession(Digest clientId, SessionId sessionId, long firstSequence) {
+        ClientState client = getClient(clientId);
+        clients.put(
+                clientId, new ClientState(client.identity(), false, firstSequence, client.nextOrdinal(), sessionId));
     }
 
     void storeBlock(CertifiedBlock block) {
@@ -134,8 +143,8 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     @Override
     public boolean verifyEnvelope(Envelope envelope) {
         signatureCheckCount.incrementAndGet();
-        Bytes publicKey = envelope.getKind().isRegistration()
-                ? genesis.members().get(envelope.decodeIdentity().memberIndex()).memberPublicKey()
+        Bytes publicKey = envelope.getKind().isSignedByMember()
+                ? genesis.members().get(envelope.decodeSigningMember()).memberPublicKey()
                 : getClient(envelope.getClientId()).identity().publicKey();
         return envelope.verifySignature(signingContext, Ed25519Keys.decodeVerifyingKey(publicKey.toByteArray()));
     }
@@ -174,7 +183,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     @Override
     public long findPositionBySequence(Digest clientId, long sequence) {
         return findPosition(entry -> entry.sequence() == sequence
-                && !entry.kind().isRegistration()
+                && entry.kind().usesGatewaySequence()
                 && entry.clientId().equals(clientId));
     }
 

@@ -15,6 +15,7 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -156,6 +157,25 @@ final class ReceiptStreamTest {
         fixture.ledger.storeBlock(fixture.applyBlock(2, gateway));
         fixture.appendBlock(1, getGateway(1));
         expectOrdinals(stream, 1, 3);
+    }
+
+    @Test
+    void reportsAFreedGapAsNotFoundOnlyWithTheWholeHistory() throws Exception {
+        CertifiedBlock first = fixture.applyBlock(2, gateway);
+        fixture.ledger.startSession(gateway.getId(), new SessionId(1, 11), 5);
+        CertifiedBlock second = fixture.appendBlock(1, gateway);
+        NausetStub stub = fixture.connectAs(gateway);
+        assertThat(getReceipt(stub, 3).waitForError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+        fixture.ledger.storeBlock(first);
+        assertThat(getReceipt(stub, 3).waitForError().getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+
+        CertifiedBlock uncertified = fixture.applyBlock(1, gateway);
+        assertThat(getReceipt(stub, 6).waitForError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+        fixture.publishBlock(uncertified);
+        fixture.ledger.deleteBlocksBelow(second);
+        assertThat(getReceipt(stub, 3).waitForError().getCode()).isEqualTo(ErrorCode.PRUNED);
     }
 
     @Test

@@ -20,12 +20,21 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.validator.api.ApiFixture.TestCaller;
@@ -69,6 +78,63 @@ final class SubmitCallTest {
         assertThat(fixture.ledger.signatureCheckCount).hasValue(2);
         assertThat(fixture.server.getCounters().getRefusalCount(ErrorCode.MALFORMED))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void refusesAnEndedSessionAlsoIfItsNumbersAreFinal() throws Exception {
+        SessionId endedId = new SessionId(1, 11);
+        SessionId currentId = endedId.createSuccessor(-22);
+        fixture.ledger.startSession(gateway.getId(), currentId, 5);
+
+        List<EnvelopeResult> results = submitEnvelopes(
+                openStream(gateway),
+                signInstruction(endedId, 4),
+                signInstruction(endedId, 5),
+                signEnvelope(Envelope.createOpenSession(gateway.getId(), SessionId.NONE, 1)),
+                signEnvelope(Envelope.createOpenSession(gateway.getId(), currentId, 33)),
+                signInstruction(currentId, 5),
+                signInstruction(currentId.createSuccessor(33), 6),
+                signInstruction(SessionId.NONE, 7));
+
+        assertThat(results.subList(0, 3)).extracting(EnvelopeResult::getError).allSatisfy(error -> {
+            assertThat(error.getCode()).isEqualTo(ErrorCode.WRONG_SESSION);
+            assertThat(new SessionId(error.getSessionNumber(), error.getSessionNonce()))
+                    .isEqualTo(currentId);
+        });
+        assertThat(fixture.queue.takeEnvelopes(new FakeAncestry()))
+                .extracting(Envelope::getFirstSequence)
+                .containsExactly(0L, 5L, 6L, 7L);
+        GatewayStatus status = ApiFixture.startCall(
+                        fixture.connectAs(gateway)::getGatewayStatus, GetGatewayStatusRequest.getDefaultInstance())
+                .takeResponse();
+        assertThat(new SessionId(status.getSessionNumber(), status.getSessionNonce()))
+                .isEqualTo(currentId);
+    }
+
+    @Test
+    void refusesAnEarlierFormatAsMalformed() throws Exception {
+        EnvelopeHeader header =
+                new EnvelopeHeader(WireFormat.V1, EntryKind.INSTRUCTION, /* isOrdered= */ false, gateway.getId());
+        Bytes envelope = signEnvelope(Envelope.createUnsigned(header, 0, List.of(Bytes.EMPTY), List.of()));
+        assertThat(submitEnvelope(openStream(gateway), envelope).getError().getCode())
+                .isEqualTo(ErrorCode.MALFORMED);
+    }
+
+    @Test
+    void acceptsAKeyPublicationOnlyFromItsMember() throws Exception {
+        TestCaller member = ApiFixture.getMember(0);
+        Bytes envelope = Envelope.signKeyPublication(
+                        ApiFixture.SIGNING_CONTEXT,
+                        member.key(),
+                        0,
+                        new KeyPublication(0, Bytes.wrap(HpkeKeys.derivePublicKey(new byte[32])), false))
+                .getEncoded();
+        for (TestCaller other : List.of(gateway, ApiFixture.getMember(1))) {
+            assertThat(submitEnvelope(openStream(other), envelope).getError().getCode())
+                    .isEqualTo(ErrorCode.FORBIDDEN);
+        }
+        assertThat(submitEnvelope(openStream(member), envelope).getDisposition())
+                .isEqualTo(EnvelopeResult.Disposition.ACCEPTED);
     }
 
     @Test
@@ -304,6 +370,19 @@ final class SubmitCallTest {
         Envelope second = first.signContinuation(ApiFixture.SIGNING_CONTEXT, gateway.key(), List.of(Bytes.EMPTY));
         Envelope third = second.signContinuation(ApiFixture.SIGNING_CONTEXT, lastKey, List.of(Bytes.EMPTY));
         return new Bytes[] {first.getEncoded(), second.getEncoded(), third.getEncoded()};
+    }
+
+    private Bytes signInstruction(SessionId sessionId, long sequence) {
+        EnvelopeHeader header = new EnvelopeHeader(
+                WireFormat.V4, EntryKind.INSTRUCTION, /* isOrdered= */ false, gateway.getId(), sessionId);
+        Attributes attributes =
+                Attributes.NONE.withRequestDigest(sessionId.isNone() ? Bytes.EMPTY : Digest.ZERO.toBytes());
+        return signEnvelope(Envelope.createUnsigned(header, sequence, List.of(Bytes.EMPTY), List.of(attributes)));
+    }
+
+    private Bytes signEnvelope(Envelope unsigned) {
+        return unsigned.copyWithSignature(ApiFixture.SIGNING_CONTEXT, gateway.key())
+                .getEncoded();
     }
 
     private Bytes signWithWrongKey(int sequence) {

@@ -4,39 +4,47 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 
 /**
- * Keeps a registration out of own units if its member key has been replaced or removed since it was accepted. Peers would
- * take the unit's creator for a forger.
+ * Keeps envelopes out of own units that a later epoch has invalidated since they were accepted. If a member key has been
+ * replaced or removed, peers would take the unit's creator for a forger. If the format has changed, a block would give the envelope
+ * no outcome.
  */
-final class RegistrationFilter extends ForwardingEnvelopeQueue {
+final class StaleEnvelopeFilter extends ForwardingEnvelopeQueue {
     /** Far more than the queue holds. After this many ordered units, none of its envelopes predates the epoch. */
     private static final int CHECKED_UNIT_COUNT = 1024;
 
-    /** @param invalidIndexes the indexes in taken that the unit omits */
-    private record FilteredList(List<Envelope> taken, BitSet invalidIndexes) {}
+    /** @param omittedOutcomes by index in taken, the outcomes of the envelopes that the unit omits */
+    private record FilteredList(List<Envelope> taken, SortedMap<Integer, EnvelopeOutcome> omittedOutcomes) {}
 
     private final ClientRegistry registry;
     private final BitSet changedMembers = new BitSet();
     private final IdentityHashMap<List<Envelope>, FilteredList> filteredLists = new IdentityHashMap<>();
     private int remainingUnitCount;
+    /** Null until the committee changes. */
+    private @Nullable WireFormat format;
 
-    RegistrationFilter(EnvelopeQueue queue, ClientRegistry registry) {
+    StaleEnvelopeFilter(EnvelopeQueue queue, ClientRegistry registry) {
         super(queue);
         this.registry = registry;
     }
 
     void changeCommittee(Committee previous, Committee next) {
         remainingUnitCount = CHECKED_UNIT_COUNT;
+        format = next.getWireFormat();
         for (Member member : previous.members()) {
             Member successor = next.findMember(member.memberIndex());
             if (successor == null || !successor.memberPublicKey().equals(member.memberPublicKey())) {
@@ -48,22 +56,23 @@ final class RegistrationFilter extends ForwardingEnvelopeQueue {
     @Override
     public List<Envelope> takeEnvelopes(UnitAncestry ancestry) {
         List<Envelope> taken = super.takeEnvelopes(ancestry);
-        if (changedMembers.isEmpty()) {
+        if (format == null) {
             return taken;
         }
-        BitSet invalidIndexes = new BitSet();
+        SortedMap<Integer, EnvelopeOutcome> omittedOutcomes = new TreeMap<>();
         List<Envelope> valid = new ArrayList<>();
         for (int index = 0; index < taken.size(); index++) {
-            if (isInvalid(taken.get(index))) {
-                invalidIndexes.set(index);
+            EnvelopeOutcome outcome = findInvalidOutcome(taken.get(index));
+            if (outcome != null) {
+                omittedOutcomes.put(index, outcome);
             } else {
                 valid.add(taken.get(index));
             }
         }
-        if (invalidIndexes.isEmpty()) {
+        if (omittedOutcomes.isEmpty()) {
             return taken;
         }
-        filteredLists.put(valid, new FilteredList(taken, invalidIndexes));
+        filteredLists.put(valid, new FilteredList(taken, omittedOutcomes));
         if (valid.isEmpty()) {
             completeEnvelopes(valid, List.of());
         }
@@ -87,13 +96,17 @@ final class RegistrationFilter extends ForwardingEnvelopeQueue {
             return;
         }
         List<EnvelopeOutcome> allOutcomes = new ArrayList<>(outcomes);
-        filtered.invalidIndexes().stream().forEach(index -> allOutcomes.add(index, EnvelopeOutcome.BAD_SIGNATURE));
+        filtered.omittedOutcomes().forEach(allOutcomes::add);
         super.completeEnvelopes(filtered.taken(), allOutcomes);
     }
 
-    private boolean isInvalid(Envelope envelope) {
-        return envelope.getKind().isRegistration()
-                && changedMembers.get(envelope.decodeIdentity().memberIndex())
+    private @Nullable EnvelopeOutcome findInvalidOutcome(Envelope envelope) {
+        if (envelope.getFormat() != format) {
+            return EnvelopeOutcome.MALFORMED;
+        }
+        boolean hasObsoleteKey = envelope.getKind().isSignedByMember()
+                && changedMembers.get(envelope.decodeSigningMember())
                 && registry.verifyEnvelope(envelope) != Verdict.VALID;
+        return hasObsoleteKey ? EnvelopeOutcome.BAD_SIGNATURE : null;
     }
 }

@@ -162,6 +162,9 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     public void selectEpoch(Committee committee) {
         rules = new EpochRules(committee.epoch(), committee.protocolVersion(), committee.parameters());
         state.safetyRecords().keySet().removeIf(key -> SafetyRecordKeys.isObsolete(key, committee.epoch()));
+        if (committee.getRules().hasAttributes()) {
+            log.upgradeFormat();
+        }
     }
 
     @Override

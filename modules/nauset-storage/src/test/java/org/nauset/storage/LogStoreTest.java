@@ -34,12 +34,14 @@ import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.Locations;
+import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoredRecord;
 import org.nauset.storage.log.SegmentFormat;
@@ -272,6 +274,29 @@ class LogStoreTest {
         assertThat(disk.listFiles(Disk.ROOT)).hasSameElementsAs(fileNames);
     }
 
+    /** Release 0.3.0 opens the directory exactly if no segment has a version above 3. */
+    @Test
+    void segmentsHaveFormat4FromTheActivationOn() throws IOException {
+        fixture.getStore()
+                .selectEpoch(TestLedger.GENESIS
+                        .withProtocolVersion(ProtocolRules.TAG_VERSION)
+                        .createCommittee());
+        fixture.syncStore();
+        fixture.restartStore();
+        fixture.syncStore();
+        assertThat(readSegmentVersions()).containsExactly(3, 3, 3);
+
+        fixture.getStore().selectEpoch(TestLedger.GENESIS.createCommittee());
+        fixture.syncStore();
+        assertThat(readSegmentVersions()).containsExactly(3, 4, 4);
+
+        fixture.runRounds(1, 20);
+        fixture.restartStore();
+        fixture.runRounds(21, 40);
+        assertThat(readSegmentVersions().stream().skip(1)).hasSizeGreaterThan(4).containsOnly(4);
+        fixture.assertStored(1, 40);
+    }
+
     @Test
     void refusesANewerFormat() throws IOException {
         fixture.close();
@@ -283,11 +308,11 @@ class LogStoreTest {
                             RecordType.FILE_HEADER,
                             Locations.createLocation(1, 0),
                             0,
-                            writer -> writer.writeInt(0x4E415553).writeInt(4)));
+                            writer -> writer.writeInt(0x4E415553).writeInt(5)));
         }
 
         assertThatThrownBy(() -> new TestStore(disk, TestStore.SETTINGS))
-                .hasMessageContaining("formatVersion=4; expected 3");
+                .hasMessageContaining("formatVersion=5; expected 4");
     }
 
     @Test
@@ -302,6 +327,15 @@ class LogStoreTest {
                     .isEqualTo(fixture.ledger.getBlock(height).entries());
         }
         assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, 40));
+    }
+
+    private List<Integer> readSegmentVersions() throws IOException {
+        LogDirectory log = LogDirectory.readTree(new LocalDisk(directory), TestLedger.GENESIS);
+        List<Integer> versions = new ArrayList<>();
+        for (long segment : log.getSegments()) {
+            versions.add(log.files().readSegmentVersion(segment));
+        }
+        return versions;
     }
 
     private LongRanges listNumbers(FileKind kind) throws IOException {

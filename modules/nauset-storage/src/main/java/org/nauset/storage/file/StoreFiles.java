@@ -23,10 +23,16 @@ public final class StoreFiles {
     /** For reading the log of any validator of the cluster. */
     public static final int ANY_VALIDATOR = -1;
 
-    /** The version of new segments. Every earlier one is read too. */
-    public static final int FORMAT_VERSION = 3;
+    /**
+     * The version of segments from the activation of protocol version 4 on. It makes release 0.3.0 refuse the directory, whose new
+     * records it would take for damage. Every earlier version is read too.
+     */
+    public static final int FORMAT_VERSION = 4;
 
-    /** Version 3 changes only segments, and a block file has the same bytes at every validator. */
+    /** The version of segments before that activation, so that a validator can return to release 0.3.0 until then. */
+    public static final int COMPATIBLE_SEGMENT_VERSION = 3;
+
+    /** Versions 3 and 4 change only segments, and a block file has the same bytes at every validator. */
     private static final int NON_SEGMENT_VERSION = 2;
 
     /** The size of the header record. */
@@ -177,12 +183,17 @@ public final class StoreFiles {
         }
     }
 
+    /** For any kind but a segment. */
     public FileBuilder createBuilder(FileKind kind, long number) {
+        return createBuilder(kind, number, NON_SEGMENT_VERSION);
+    }
+
+    public FileBuilder createBuilder(FileKind kind, long number, int formatVersion) {
         FileBuilder builder = new FileBuilder(kind, number);
         builder.addRecord(
                 RecordType.FILE_HEADER,
                 writer -> writer.writeInt(MAGIC)
-                        .writeInt(kind == FileKind.SEGMENT ? FORMAT_VERSION : NON_SEGMENT_VERSION)
+                        .writeInt(formatVersion)
                         .writeDigest(clusterId)
                         .writeInt(parameter.value()));
         return builder;

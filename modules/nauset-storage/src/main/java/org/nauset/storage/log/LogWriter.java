@@ -62,6 +62,9 @@ public final class LogWriter {
     /** Grows to the largest unit record. Only the write executor uses it. */
     private ByteBuffer mergeBuffer = ByteBuffer.allocate(MERGE_BUFFER_BYTES);
 
+    /** Of new segments. Only the index executor uses it. */
+    private int formatVersion;
+
     private long endLocation;
     private long announcedBytes;
     private volatile long appendedBytes;
@@ -77,6 +80,7 @@ public final class LogWriter {
         this.endLocation = endLocation;
         written = new Progress(endLocation, 0);
         long segment = Locations.getSegment(endLocation);
+        formatVersion = SegmentFormat.readSuccessorVersion(files, segment);
         openSegments.put(segment, SegmentFormat.openForWriting(files, segment));
     }
 
@@ -105,8 +109,21 @@ public final class LogWriter {
 
     /** Creates the next segment ahead of time, on the index executor, so that a roll needs no directory operation. */
     public void prepareSegment(long number) throws IOException {
-        SegmentFormat.createSegment(files, number);
+        SegmentFormat.createSegment(files, number, formatVersion);
         openSegments.put(number, SegmentFormat.openForWriting(files, number));
+    }
+
+    /** Gives the current segment and all later ones {@link StoreFiles#FORMAT_VERSION}. */
+    public void upgradeFormat() {
+        long firstSegment = Locations.getSegment(endLocation);
+        tasks.submitBackground(() -> {
+            if (formatVersion < StoreFiles.FORMAT_VERSION) {
+                for (long number : openSegments.tailMap(firstSegment).keySet()) {
+                    SegmentFormat.rewriteHeader(files, number, StoreFiles.FORMAT_VERSION);
+                }
+                formatVersion = StoreFiles.FORMAT_VERSION;
+            }
+        });
     }
 
     public boolean isNextSegmentReady() {

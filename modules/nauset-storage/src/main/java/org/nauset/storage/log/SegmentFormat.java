@@ -23,11 +23,26 @@ public final class SegmentFormat {
         return Locations.createLocation(segment, FIRST_RECORD_OFFSET);
     }
 
+    /** The format version of a new segment that follows the one with previousNumber, which may be missing. */
+    public static int readSuccessorVersion(StoreFiles files, long previousNumber) throws IOException {
+        return Math.max(StoreFiles.COMPATIBLE_SEGMENT_VERSION, files.readSegmentVersion(previousNumber));
+    }
+
     /** Durably creates a segment without records. */
-    public static void createSegment(StoreFiles files, long number) throws IOException {
-        FileBuilder builder = files.createBuilder(FileKind.SEGMENT, number);
+    public static void createSegment(StoreFiles files, long number, int formatVersion) throws IOException {
+        FileBuilder builder = files.createBuilder(FileKind.SEGMENT, number, formatVersion);
         builder.addRecord(RecordType.SYNC_POINT, writer -> writer.writeLong(0));
         files.publishFile(builder);
+    }
+
+    /** Durably overwrites the header. It lies within one sector, so a crash leaves one of the two versions. */
+    static void rewriteHeader(StoreFiles files, long number, int formatVersion) throws IOException {
+        try (DiskFile file = openForWriting(files, number)) {
+            file.write(
+                    0,
+                    files.createBuilder(FileKind.SEGMENT, number, formatVersion).getContent());
+            file.sync();
+        }
     }
 
     public static DiskFile openForWriting(StoreFiles files, long number) throws IOException {

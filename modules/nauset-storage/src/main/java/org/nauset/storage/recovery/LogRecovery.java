@@ -212,7 +212,7 @@ public final class LogRecovery {
 
     /** The new segment counts as tail until its predecessor has a seal, and by then its state record is durable. */
     private long startSegment(long number) throws IOException {
-        SegmentFormat.createSegment(files, number);
+        SegmentFormat.createSegment(files, number, SegmentFormat.readSuccessorVersion(files, number - 1));
         long location = SegmentFormat.getFirstLocation(number);
         StoredRecord stateRecord = StoredRecord.encode(RecordType.STATE, location, 0, state::write);
         try (DiskFile file = SegmentFormat.openForWriting(files, number)) {

@@ -42,7 +42,7 @@ class ColludingLiarsTest {
             liar.setBehavior(behavior);
             liar.setStatusFilter(
                     status -> status.clearCheckpoint().setLastSignedRound(0).setCertifiedHeight(1000));
-            liar.setRegistrationFilter(registration -> registration.clearIdentity());
+            liar.setStaleEnvelopeFilter(registration -> registration.clearIdentity());
         }
         Credentials gateway = cluster.getGatewayCredentials(0);
 

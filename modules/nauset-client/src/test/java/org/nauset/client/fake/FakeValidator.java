@@ -200,7 +200,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         statusFilter = filter;
     }
 
-    public void setRegistrationFilter(UnaryOperator<GatewayRegistration.Builder> filter) {
+    public void setStaleEnvelopeFilter(UnaryOperator<GatewayRegistration.Builder> filter) {
         registrationFilter = filter;
     }
 

@@ -195,7 +195,7 @@ class CurrentAnswerTest {
         member.revokeClient(identity, FakeCluster.TIMEOUT);
 
         cluster.getValidator(1)
-                .setRegistrationFilter(reply -> reply.clearIsRevoked().clearRevocation());
+                .setStaleEnvelopeFilter(reply -> reply.clearIsRevoked().clearRevocation());
         assertThatThrownBy(() -> member.enrolClient(identity, FakeCluster.TIMEOUT))
                 .hasMessageStartingWith("REVOKED");
     }

@@ -1,9 +1,11 @@
 package org.nauset.lab.adversary;
 
+import com.google.common.collect.EvictingQueue;
 import io.grpc.ServerInterceptor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
@@ -15,6 +17,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.SignedHeader;
 
@@ -33,6 +36,7 @@ public final class Adversary {
     private final MemberAccess member;
     private final ClientTreatment clientTreatment = new ClientTreatment(this::isActive);
     private final Random random;
+    private final Queue<Envelope> withheldEnvelopes = EvictingQueue.create(StaleEnvelopesBehavior.MAX_WITHHELD_COUNT);
     private List<ScheduledBehavior> behaviors = List.of();
 
     /**
@@ -64,6 +68,11 @@ public final class Adversary {
                 .toList();
         this.faultTimeSeconds = faultTimeSeconds;
         random = new Random(seed);
+    }
+
+    /** Takes over the envelopes that the same validator's adversary of the previous epoch has withheld. */
+    public void inheritEnvelopes(Adversary previous) {
+        withheldEnvelopes.addAll(previous.withheldEnvelopes);
     }
 
     public ValidatorKeys decorateKeys(ValidatorKeys keys) {
@@ -210,6 +219,8 @@ public final class Adversary {
             case SLOW_SERVICE -> new SlowServiceBehavior(context, fault, faultTimeSeconds);
             case FORGED_COPIES -> new ForgedCopiesBehavior(context);
             case UNORDERED_COPIES -> new UnorderedCopiesBehavior(context);
+            case FORGED_SESSIONS -> new ForgedSessionsBehavior(context);
+            case STALE_ENVELOPES -> new StaleEnvelopesBehavior(context, withheldEnvelopes);
             case ALTERNATE_ENROLMENTS -> new AlternateEnrolmentsBehavior(context, member);
             // The decorated keys and the ClientTreatment do all of these.
             case BAD_SHARES, CENSOR_GATEWAYS, CENSOR_SEQUENCES, FALSE_REFUSAL, WITHHOLD_RECEIPTS ->

@@ -19,8 +19,11 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
@@ -45,6 +48,10 @@ record AdversaryContext(
                 .filter(peer -> !isColluder(peer))
                 .boxed()
                 .toList();
+    }
+
+    WireFormat getFormat() {
+        return cluster.getCommittee().getWireFormat();
     }
 
     long getNowMillis() {
@@ -81,13 +88,13 @@ record AdversaryContext(
     Envelope createUnsignedEnvelope(Digest clientId, long firstSequence, int instructionCount) {
         int maxCount = Math.min(
                 ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS,
-                (cluster.getParameters().maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES) / Integer.BYTES);
+                (cluster.getParameters().maxEnvelopeBytes() - Envelope.getOverheadBytes(getFormat()))
+                        / Envelope.computeFramingBytes(getFormat(), Attributes.NONE));
         return Envelope.createUnsigned(
-                EntryKind.INSTRUCTION,
-                false,
-                clientId,
+                new EnvelopeHeader(getFormat(), EntryKind.INSTRUCTION, /* isOrdered= */ false, clientId),
                 firstSequence,
-                Collections.nCopies(Math.min(instructionCount, maxCount), Bytes.EMPTY));
+                Collections.nCopies(Math.min(instructionCount, maxCount), Bytes.EMPTY),
+                List.of());
     }
 
     Digest createRandomDigest() {

@@ -12,6 +12,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Includes replayed, altered, unsigned and malformed envelopes, and attests to every unit without checking it. */
@@ -57,7 +58,7 @@ final class ForgeBehavior implements ByzantineBehavior {
         altered[altered.length - 1 - (original.getPayloads().getLast().isEmpty() ? 0 : Envelope.SIGNATURE_BYTES)] ^= 1;
         byte[] malformed = original.getEncoded().toByteArray();
         Envelope malformedEnvelope = Envelope.decode(Bytes.wrap(malformed));
-        // An Envelope is always well formed, so its kind byte is corrupted after decoding.
+        // An Envelope is always well formed, so its first byte is corrupted after decoding.
         malformed[0] = (byte) 0xFF;
         return Stream.of(
                 Envelope.decode(Bytes.wrap(altered)),
@@ -74,7 +75,11 @@ final class ForgeBehavior implements ByzantineBehavior {
 
     private Envelope signWithValidatorKey(EntryKind kind, Digest clientId, long sequence, Bytes payload) {
         SigningKey key = Objects.requireNonNull(context.colluderKeys().get(context.ownIndex()));
-        return Envelope.sign(
-                context.cluster().getSigningContext(), key, kind, false, clientId, sequence, List.of(payload));
+        return Envelope.createUnsigned(
+                        new EnvelopeHeader(context.getFormat(), kind, /* isOrdered= */ false, clientId),
+                        sequence,
+                        List.of(payload),
+                        List.of())
+                .copyWithSignature(context.cluster().getSigningContext(), key);
     }
 }

@@ -35,6 +35,8 @@ public enum FaultAction {
     WITHHOLD_RECEIPTS(Category.LYING),
     FORGED_COPIES(Category.LYING),
     UNORDERED_COPIES(Category.LYING),
+    FORGED_SESSIONS(Category.LYING),
+    STALE_ENVELOPES(Category.LYING),
     ALTERNATE_ENROLMENTS(Category.LYING),
     FLOOD_INSTRUCTIONS(Category.LYING),
     FLOOD_ENROLMENTS(Category.LYING),

@@ -55,6 +55,11 @@ class SeededRunTest {
                         "conflicting_envelopes",
                         "gateways_with_hostile_first_links",
                         "gateway_conflict",
+                        "entries_open_session",
+                        "entries_sealed",
+                        "entries_undeliverable",
+                        "freed_sequences",
+                        "outcome_wrong_session",
                         "gateway_restarts",
                         "stops_by_full_disk"))
                 .allSatisfy(name -> assertThat(coverage.getCount(name)).as(name).isPositive());

@@ -104,9 +104,9 @@ public final class ArchiveChecker {
     private static void checkIndexes(int validatorIndex, BlockArchive archive, long height, Entry entry) {
         long foundHeight = archive.findHeight(entry.position());
         long positionByOrdinal = archive.findPositionByOrdinal(entry.clientId(), entry.ordinal());
-        long positionBySequence = entry.kind().isRegistration()
-                ? entry.position()
-                : archive.findPositionBySequence(entry.clientId(), entry.sequence());
+        long positionBySequence = entry.kind().usesGatewaySequence()
+                ? archive.findPositionBySequence(entry.clientId(), entry.sequence())
+                : entry.position();
         if (foundHeight != height || positionByOrdinal != entry.position() || positionBySequence != entry.position()) {
             throw new InvariantViolation(
                     "archive_indexes",

@@ -1,6 +1,7 @@
 package org.nauset.lab.simulation.check;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -17,6 +18,8 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.unit.UnitReference;
@@ -29,6 +32,7 @@ public final class LedgerChecker {
     private final SimulationContext context;
     private final ClusterContext clusterContext;
     private final ChangeChecker changes;
+    private final InboxChecker inboxes;
     private final Map<Digest, ClientModel> clients = new HashMap<>();
     /** By height, the first header digest that was certified or signed by an honest validator. */
     private final NavigableMap<Long, Digest> headerDigests = new TreeMap<>();
@@ -48,6 +52,7 @@ public final class LedgerChecker {
         this.context = context;
         this.clusterContext = clusterContext;
         changes = new ChangeChecker(context, clusterContext);
+        inboxes = new InboxChecker(context, changes);
         clusterContext.getClusterGenesis().initialClients().forEach(identity -> addClient(identity, true));
     }
 
@@ -55,14 +60,20 @@ public final class LedgerChecker {
         return changes;
     }
 
+    public InboxChecker getInboxes() {
+        return inboxes;
+    }
+
     /** Returns the model of identity, which starts as not enrolled unless the genesis lists it. */
     public ClientModel registerClient(ClientIdentity identity) {
         return addClient(identity, false);
     }
 
-    /** True if the chain has made every instruction of envelope final, or has revoked its client. */
+    /** True if sending envelope again can have no effect. */
     public boolean isSettled(Envelope envelope) {
-        return Objects.requireNonNull(clients.get(envelope.getClientId())).isSettled(envelope);
+        return envelope.getKind() == EntryKind.ENCRYPTION_KEY
+                ? inboxes.isSettled(envelope)
+                : Objects.requireNonNull(clients.get(envelope.getClientId())).isSettled(envelope);
     }
 
     /** The creators of the newest epoch with two ordered units in one round. Every validator that built their blocks has seen the fork. */
@@ -157,7 +168,7 @@ public final class LedgerChecker {
 
         return clients.computeIfAbsent(
                 identity.computeId(),
-                unusedId -> new ClientModel(context, identity.memberIndex(), changes, isEnrolled));
+                unusedId -> new ClientModel(context, identity.memberIndex(), changes, inboxes, isEnrolled));
     }
 
     private void applyBlock(CertifiedBlock block) {
@@ -165,18 +176,16 @@ public final class LedgerChecker {
         checkBlockContent(block);
         block.checkpoint().verifySignature(clusterContext.getSigningContext(), clusterContext.getCheckpointKey());
         checkChain(header);
+        checkFormat(header.format(), header);
         checkBatch(block);
         long position = header.firstPosition();
         for (Entry entry : block.entries()) {
             if (entry.position() != position++) {
                 throw new InvariantViolation("gap_free_positions", entry + " at height=" + header.height());
             }
-            ClientModel client = clients.get(entry.clientId());
-            if (client == null) {
-                throw new InvariantViolation("no_forgery", entry + " has an unknown client ID");
-            }
-            client.applyEntry(block, entry);
+            applyEntry(block, entry);
         }
+        inboxes.checkHeader(block);
         lastHeader = header;
         if (changes.applyBlock(block)) {
             checkEpochEnd(changes.getCommittee().epoch() - 1);
@@ -187,6 +196,31 @@ public final class LedgerChecker {
         context.coverage().incrementCount("blocks");
         context.coverage().addCount("entries", header.entryCount());
         context.coverage().addCount("ordered_units", block.batch().size());
+    }
+
+    private void applyEntry(CertifiedBlock block, Entry entry) {
+        checkFormat(entry.format(), entry);
+        ClientModel client = clients.get(entry.clientId());
+        if (entry.kind() == EntryKind.ENCRYPTION_KEY) {
+            inboxes.applyPublication(entry);
+        } else if (client != null) {
+            client.applyEntry(block, entry);
+        } else {
+            throw new InvariantViolation("no_forgery", entry + " has an unknown client ID");
+        }
+        if (entry.kind() != EntryKind.INSTRUCTION) {
+            context.coverage().incrementCount("entries_" + entry.kind().name().toLowerCase(Locale.ROOT));
+        } else if (entry.attributes().isSealed()) {
+            context.coverage().incrementCount("entries_sealed");
+        }
+    }
+
+    private void checkFormat(WireFormat format, Object subject) {
+        if (format != changes.getCommittee().getWireFormat()) {
+            throw new InvariantViolation(
+                    "current_format",
+                    subject + " under " + changes.getCommittee().getRules());
+        }
     }
 
     private void checkChain(BlockHeader header) {

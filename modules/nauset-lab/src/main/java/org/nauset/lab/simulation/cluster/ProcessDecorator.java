@@ -47,7 +47,11 @@ final class ProcessDecorator implements CoreDecorator {
     void enterEpoch(ClusterContext newContext, int committeeIndex) {
         epochContext = newContext;
         fetchLiarNetwork = null;
+        Adversary previous = adversary;
         adversary = cluster.createAdversary(memberIndex, newContext);
+        if (adversary != null && previous != null) {
+            adversary.inheritEnvelopes(previous);
+        }
         if (parentOverride instanceof AdversarialParents parents) {
             parentOverride = parents.withCommittee(newContext.getCommittee(), committeeIndex);
         }

@@ -224,10 +224,8 @@ final class ProcessMonitor {
     }
 
     private boolean mayHaveObsoleteKey(Envelope envelope) {
-        return envelope.getKind().isRegistration()
-                && cluster.ledger
-                        .getChanges()
-                        .hasLostMemberKey(envelope.decodeIdentity().memberIndex());
+        return envelope.getKind().isSignedByMember()
+                && cluster.ledger.getChanges().hasLostMemberKey(envelope.decodeSigningMember());
     }
 
     /** By induction, some honest validator has stored each block up to the honest height. */

@@ -295,8 +295,8 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     /** The member of the envelope's signer, or -1 if a real API would not authenticate that signer. */
     private int findCallerMember(Envelope envelope, Committee committee) {
-        if (envelope.getKind().isRegistration()) {
-            int memberIndex = envelope.decodeIdentity().memberIndex();
+        if (envelope.getKind().isSignedByMember()) {
+            int memberIndex = envelope.decodeSigningMember();
             return committee.findMember(memberIndex) == null ? -1 : memberIndex;
         }
         ClientRecord client = getRegistry().findClient(envelope.getClientId());

@@ -15,7 +15,7 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 
-/** Poisson arrivals of instructions, enrolments and revocations. */
+/** Poisson arrivals of instructions, enrolments, revocations and key publications. */
 public final class Workload {
     private static final int MAX_CLIENT_COUNT = 24;
 
@@ -25,6 +25,7 @@ public final class Workload {
     private final IntFunction<@Nullable SigningKey> memberKeys;
     private final List<ClientApi> validators;
     private final List<WorkloadClient> gateways = new ArrayList<>();
+    private final KeyPublisher keyPublisher;
     private boolean isStopped;
 
     /** @param memberKeys the keys of the newest committee, by member index */
@@ -39,6 +40,8 @@ public final class Workload {
         this.ledger = ledger;
         this.memberKeys = memberKeys;
         this.validators = validators;
+        keyPublisher =
+                new KeyPublisher(context, keys.clusterContext().getSigningContext(), ledger, memberKeys, validators);
         for (int index = 0; index < keys.gatewayKeys().size(); index++) {
             addGateway(
                     keys.gatewayKeys().get(index),
@@ -67,7 +70,7 @@ public final class Workload {
     }
 
     public int countUnsettled() {
-        return gateways.stream().mapToInt(WorkloadClient::countUnsettled).sum();
+        return gateways.stream().mapToInt(WorkloadClient::countUnsettled).sum() + keyPublisher.countUnsettled();
     }
 
     /** Describes a gateway that has waited for an outcome since before sinceMicros, or returns null if none has. */
@@ -82,6 +85,9 @@ public final class Workload {
 
     private void handleArrival() {
         SeededRandom random = context.random();
+        if (ledger.getChanges().getCommittee().getRules().hasAttributes() && random.drawBoolean(0.08)) {
+            keyPublisher.publishKeys();
+        }
         if (gateways.size() < MAX_CLIENT_COUNT && random.drawBoolean(0.02)) {
             SigningKey key = keys.suite().generateSigningKey(random);
             ClientRole role = random.drawBoolean(0.8) ? ClientRole.GATEWAY : ClientRole.READER;
@@ -103,8 +109,16 @@ public final class Workload {
     }
 
     private WorkloadClient addGateway(SigningKey key, ClientIdentity identity) {
+        boolean hasSessionTraffic = !gateways.isEmpty() && context.random().drawBoolean(0.4);
         gateways.add(new WorkloadClient(
-                context, keys, validators, key, identity, () -> memberKeys.apply(identity.memberIndex()), ledger));
+                context,
+                keys,
+                validators,
+                key,
+                identity,
+                () -> memberKeys.apply(identity.memberIndex()),
+                ledger,
+                hasSessionTraffic));
         return gateways.getLast();
     }
 }

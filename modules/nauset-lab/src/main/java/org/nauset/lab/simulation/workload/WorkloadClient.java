@@ -19,15 +19,18 @@ import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
- * The traffic of one client ID. A gateway's instructions go through the production client. Its registrations, and the
- * envelopes of a second process that misuses its key, go directly to random validators until the chain settles them.
+ * The traffic of one client ID. A gateway's instructions go through the production client, unless it has {@link SessionTraffic}.
+ * Its registrations, and the envelopes of a second process that misuses its key, go directly to random validators until the chain settles them.
  */
 final class WorkloadClient {
     private static final int MAX_OPEN_ENVELOPES = 48;
@@ -42,8 +45,9 @@ final class WorkloadClient {
     private final ChangeChecker changes;
     private final ClientModel model;
     private final boolean isOrdered;
-    private final List<Envelope> unsettledEnvelopes = new ArrayList<>();
-    /** Null for a reader. */
+    private final DirectSender sender;
+    // A gateway has one of these two, and a reader neither.
+    private final @Nullable SessionTraffic sessionTraffic;
     private final @Nullable SimulatedApplication application;
     /** The sequence numbers of the burst, whose envelopes are also divided among all validators. */
     private final List<Long> burstSequences = new ArrayList<>();
@@ -55,7 +59,8 @@ final class WorkloadClient {
             SigningKey key,
             ClientIdentity identity,
             Supplier<@Nullable SigningKey> memberKey,
-            LedgerChecker ledger) {
+            LedgerChecker ledger,
+            boolean hasSessionTraffic) {
         this.context = context;
         this.keys = keys;
         this.validators = validators;
@@ -68,13 +73,21 @@ final class WorkloadClient {
         int envelopeInstructions = context.random().drawOneOf(1, 4, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
         GatewaySettings settings = new GatewaySettings(
                 isOrdered, envelopeInstructions, MAX_OPEN_ENVELOPES + envelopeInstructions + 2 * validators.size());
-        application = identity.role() != ClientRole.GATEWAY
+        sender = new DirectSender(
+                context,
+                validators,
+                ledger,
+                envelope -> envelope.getKind().isRegistration() ? signRegistration(envelope.getKind()) : envelope);
+        boolean isGateway = identity.role() == ClientRole.GATEWAY;
+        sessionTraffic = isGateway && hasSessionTraffic
+                ? new SessionTraffic(context, ledger, identity, this::signEnvelope, sender)
+                : null;
+        application = !isGateway || hasSessionTraffic
                 ? null
                 : new SimulatedApplication(
                         new SimulatedPorts(context, keys, changes, validators, identity, this::signForGateway),
                         settings,
                         model);
-        scheduleRetry();
     }
 
     @Nullable
@@ -84,21 +97,22 @@ final class WorkloadClient {
 
     /** The direct envelopes that the chain has not settled, and the instructions without an outcome. */
     int countUnsettled() {
-        unsettledEnvelopes.removeIf(model::isSettled);
-        return unsettledEnvelopes.size() + (application == null ? 0 : application.getOpenCount());
+        return sender.countUnsettled() + (application == null ? 0 : application.getOpenCount());
     }
 
     void submitRegistration(EntryKind kind) {
-        SigningKey currentKey = memberKey.get();
-        if (currentKey == null) {
+        if (memberKey.get() == null) {
             return;
         }
-        submitDirectly(signRegistration(kind, currentKey));
+        sender.submitEnvelope(signRegistration(kind));
         context.coverage().incrementCount("registrations");
     }
 
     /** Submits the next sequence numbers, sometimes with a conflicting payload or a cancellation under the same ones. */
     void submitInstructions() {
+        if (sessionTraffic != null) {
+            sessionTraffic.submitEnvelopes();
+        }
         if (application == null) {
             return;
         }
@@ -146,20 +160,23 @@ final class WorkloadClient {
                 || context.random().nextBoolean()) {
             return null;
         }
-        return Instant.ofEpochMilli(ClusterKeys.GENESIS_TIMESTAMP_MILLIS
+        return Instant.ofEpochMilli(drawDeadlineMillis(context));
+    }
+
+    static long drawDeadlineMillis(SimulationContext context) {
+        return ClusterKeys.GENESIS_TIMESTAMP_MILLIS
                 + context.getNowMicros() / EventScheduler.MICROS_PER_MILLI
-                + context.random().nextLong(-1000, 1000));
+                + context.random().nextLong(-1000, 1000);
     }
 
     /** Some of the gateway's envelopes also reach a second validator, as if the first had forwarded them. */
     private Envelope signForGateway(Envelope unsigned) {
-        Envelope envelope = unsigned.copyWithSignature(keys.clusterContext().getSigningContext(), key);
-        model.recordSignedEnvelope(envelope);
+        Envelope envelope = signEnvelope(unsigned);
         int burstIndex = burstSequences.indexOf(envelope.getFirstSequence());
         if (burstIndex >= 0) {
-            sendEnvelopes(validators.get(burstIndex / 2), List.of(envelope));
+            DirectSender.sendOnce(validators.get(burstIndex / 2), List.of(envelope));
         } else if (context.random().drawBoolean(0.25)) {
-            sendEnvelopes(context.random().drawElement(validators), List.of(envelope));
+            sender.sendOnce(List.of(envelope));
         }
         return envelope;
     }
@@ -168,7 +185,8 @@ final class WorkloadClient {
     private void submitConflict(long firstSequence, Collection<Bytes> originalPayloads) {
         boolean isCancellation = context.random().nextBoolean();
         // Gateways keep the limits of the genesis, so only these envelopes use a raised one.
-        int maxPayloadBytes = changes.getCommittee().parameters().maxPayloadBytes();
+        int maxPayloadBytes =
+                Envelope.computeMaxPayloadBytes(changes.getCommittee().parameters(), getFormat(), Attributes.NONE);
         boolean usesRaisedLimit = originalPayloads.size() == 1
                 && maxPayloadBytes > keys.getGenesis().parameters().maxPayloadBytes();
         List<Bytes> payloads = originalPayloads.stream()
@@ -179,42 +197,32 @@ final class WorkloadClient {
                                         : usesRaisedLimit ? maxPayloadBytes : (original.getLength() + 1) % 8))
                 .toList();
         EntryKind kind = isCancellation ? EntryKind.CANCELLATION : EntryKind.INSTRUCTION;
-        submitDirectly(Envelope.sign(
-                keys.clusterContext().getSigningContext(),
-                key,
-                kind,
-                isOrdered,
-                identity.computeId(),
+        sender.submitEnvelope(signEnvelope(Envelope.createUnsigned(
+                new EnvelopeHeader(getFormat(), kind, isOrdered, identity.computeId()),
                 firstSequence,
-                payloads));
+                payloads,
+                List.of())));
         context.coverage().incrementCount("conflicting_envelopes");
     }
 
-    private Envelope signRegistration(EntryKind kind, SigningKey currentKey) {
-        return Envelope.signRegistration(keys.clusterContext().getSigningContext(), currentKey, kind, identity);
-    }
-
-    private void submitDirectly(Envelope envelope) {
+    private Envelope signRegistration(EntryKind kind) {
+        Envelope envelope = Envelope.signRegistration(
+                keys.clusterContext().getSigningContext(),
+                Objects.requireNonNull(memberKey.get()),
+                getFormat(),
+                kind,
+                identity);
         model.recordSignedEnvelope(envelope);
-        unsettledEnvelopes.add(envelope);
-        for (int count = context.random().drawOneOf(0, 1, 1, 1, 1, 1, 2, 3); count > 0; count--) {
-            sendEnvelopes(context.random().drawElement(validators), List.of(envelope));
-        }
+        return envelope;
     }
 
-    private void scheduleRetry() {
-        context.scheduler().scheduleAfter(context.random().nextLong(200_000, 1_200_000), () -> {
-            unsettledEnvelopes.removeIf(model::isSettled);
-            // The member key may have been replaced.
-            unsettledEnvelopes.replaceAll(envelope -> envelope.getKind().isRegistration()
-                    ? signRegistration(envelope.getKind(), Objects.requireNonNull(memberKey.get()))
-                    : envelope);
-            sendEnvelopes(context.random().drawElement(validators), List.copyOf(unsettledEnvelopes));
-            scheduleRetry();
-        });
+    private Envelope signEnvelope(Envelope unsigned) {
+        Envelope envelope = unsigned.copyWithSignature(keys.clusterContext().getSigningContext(), key);
+        model.recordSignedEnvelope(envelope);
+        return envelope;
     }
 
-    private static void sendEnvelopes(ClientApi validator, List<Envelope> envelopes) {
-        validator.submitEnvelopes(envelopes, (unusedEnvelope, unusedCode) -> {});
+    private WireFormat getFormat() {
+        return changes.getCommittee().getWireFormat();
     }
 }

@@ -28,7 +28,8 @@ public final class CommandRunner {
                 .setParameterExceptionHandler((failure, ignoredArguments) -> {
                     String helpCommand =
                             failure.getCommandLine().getCommandSpec().qualifiedName() + " --help";
-                    printError(name, failure.getMessage() + " (see " + helpCommand + ")");
+                    printError(
+                            name, redactPasswords(String.valueOf(failure.getMessage())) + " (see " + helpCommand + ")");
                     return CommandLine.ExitCode.USAGE;
                 })
                 .setExecutionExceptionHandler((failure, ignoredCommandLine, ignoredResult) -> {
@@ -64,5 +65,10 @@ public final class CommandRunner {
 
     public static void printError(String commandName, String message) {
         System.err.println(commandName + ": " + message.replaceAll("\\p{Cntrl}+", " "));
+    }
+
+    /** The parser quotes each argument that it does not expect, such as the URL after a misspelled option. */
+    private static String redactPasswords(String message) {
+        return message.replaceAll("(?s)://.*@", "://...@").replaceAll("(?is)password=.*", "password=...");
     }
 }

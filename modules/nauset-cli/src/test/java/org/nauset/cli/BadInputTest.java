@@ -71,6 +71,21 @@ class BadInputTest {
     }
 
     @Test
+    void quotesNoPasswordOfAnUnexpectedArgument() throws Exception {
+        CommandResult result = runCommand(
+                "gateway",
+                "serve",
+                "--config",
+                layout.getGatewayConfigFile(0),
+                "--state-dir",
+                directory,
+                "--journal_url",
+                "jdbc:postgresql://nauset:s3cret@127.0.0.1/journal?password=s3cret");
+        result.assertFailure("--journal_url");
+        assertThat(result.toString()).doesNotContain("s3cret");
+    }
+
+    @Test
     void distinguishesAUsageErrorFromAFailure() throws Exception {
         String config = "--config=" + layout.getReaderConfigFile();
         assertThat(List.of(

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nauset.cli.cluster.ClusterLayout;
 import org.nauset.cli.cluster.LocalCluster;
 import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.client.ClientConfig;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The HTTP gateway and the support commands, as processes, against four validator processes. */
@@ -74,6 +76,7 @@ class GatewayProcessTest {
         assertThat(reply.get("status").asText()).isEqualTo("final");
         checkSupportCommands(reply.get("receipt"));
         gateway.destroyForcibly().waitFor();
+        configureExportedSecret();
         startGateway();
         for (String method : List.of("PUT", "GET", "DELETE")) {
             assertThat(sendRequest(method, "a:1", "pay 1", 200)).isEqualTo(reply);
@@ -85,6 +88,22 @@ class GatewayProcessTest {
                         .parseLines())
                 .filteredOn(entry -> entry.get("kind").asText().equals("instruction"))
                 .hasSize(1);
+    }
+
+    private void configureExportedSecret() throws Exception {
+        Path configFile = layout.getGatewayConfigFile(1);
+        Path secretFile = configFile.resolveSibling("request.secret");
+        runCommand("gateway", "export-secret", "--config", configFile, "--output", secretFile)
+                .assertSuccess();
+        assertThat(secretFile)
+                .content()
+                .doesNotContain(ClientConfig.read(configFile)
+                        .readCredentials(CallerRole.GATEWAY)
+                        .getClientId()
+                        .toHex());
+        runCommand("gateway", "export-secret", "--config", configFile, "--output", secretFile)
+                .assertFailure("request.secret");
+        Files.writeString(configFile, "request_secret_file = \"request.secret\"\n" + Files.readString(configFile));
     }
 
     /** Like Python's urllib, sends the whole request before it reads. */
@@ -132,12 +151,12 @@ class GatewayProcessTest {
         String member = "--config=" + layout.directory().resolve("members/1/member.toml");
         String reader = "--config=" + layout.directory().resolve("reader.toml");
         String gatewayId = receipt.get("gateway").asText();
-        // The gateway's cancellations precede its first instruction.
+        // The gateway's open_session precedes its first instruction.
         long position = receipt.get("position").asLong();
         assertThat(runCommand("member", "clients", member).assertSuccess().output())
                 .hasLineCount(1)
                 .contains(gatewayId, "\"next_ordinal\":" + (position + 1));
-        assertThat(runCommand("receipt", "fetch", member, "--gateway", gatewayId, "--sequence=" + position)
+        assertThat(runCommand("receipt", "fetch", member, "--gateway", gatewayId, "--sequence=0")
                         .parseLines())
                 .containsExactly(receipt);
         assertThat(runCommand("receipt", "fetch", reader, "--position=" + position)

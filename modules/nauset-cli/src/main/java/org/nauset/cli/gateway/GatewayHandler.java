@@ -2,6 +2,8 @@ package org.nauset.cli.gateway;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -9,11 +11,11 @@ import java.util.Objects;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.Callback;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableStatus;
@@ -69,9 +71,27 @@ final class GatewayHandler extends Handler.Abstract {
         if (reply.statusCode() == HttpStatus.METHOD_NOT_ALLOWED_405) {
             response.getHeaders().put(HttpHeader.ALLOW, String.join(", ", methods));
         }
-        // A client that sends its whole body before it reads would otherwise get a reset in place of a refusal.
-        sendReply(reply, response, Callback.from(() -> Content.Source.consumeAll(request, callback), callback::failed));
+        completeRequest(reply, request, response, callback);
         return true;
+    }
+
+    /**
+     * Blocks until the rest of the body is discarded. A client that sends all of it before it reads would otherwise get a reset in
+     * place of a refusal. Content.Source.consumeAll would use the request after a timeout has completed and recycled it.
+     */
+    static void completeRequest(HttpReply reply, Request request, Response response, Callback callback) {
+        try (Blocker.Callback written = Blocker.callback()) {
+            sendReply(reply, response, written);
+            written.block();
+            InputStream input = Request.asInputStream(request);
+            if (input.read() >= 0) {
+                input.transferTo(OutputStream.nullOutputStream());
+            }
+        } catch (IOException exception) {
+            callback.failed(exception);
+            return;
+        }
+        callback.succeeded();
     }
 
     private HttpReply answerMonitoringRequest(String path) {

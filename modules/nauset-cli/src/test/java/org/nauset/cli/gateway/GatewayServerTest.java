@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
@@ -42,6 +43,7 @@ class GatewayServerTest {
 
     private final List<Socket> sockets = new ArrayList<>();
     private final CountDownLatch resumeSignal = new CountDownLatch(1);
+    private final AtomicInteger lateUseCount = new AtomicInteger();
     private GatewayServer server;
     private ServerConnector connector;
 
@@ -51,7 +53,21 @@ class GatewayServerTest {
         Handler handler = new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) {
-                response.write(true, StandardCharsets.UTF_8.encode("{}\n"), callback);
+                CompletableFuture<Void> completion = new CompletableFuture<>();
+                Request watched = new Request.Wrapper(request) {
+                    @Override
+                    public Request getWrapped() {
+                        if (completion.isDone()) {
+                            lateUseCount.incrementAndGet();
+                        }
+                        return super.getWrapped();
+                    }
+                };
+                GatewayHandler.completeRequest(
+                        HttpReply.createText(200, "application/json", "{}\n"),
+                        watched,
+                        response,
+                        Callback.from(() -> completion.complete(null), callback));
                 return true;
             }
         };
@@ -147,6 +163,19 @@ class GatewayServerTest {
         for (Socket socket : sockets.subList(closedCount, sockets.size())) {
             assertThat(readBody(socket)).isEqualTo("{}");
         }
+    }
+
+    @Test
+    void stalledBodyEndsItsConnectionWithoutAUseOfTheCompletedRequest() throws IOException {
+        Socket socket = openSocket();
+        socket.getOutputStream()
+                .write("PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\nab".getBytes(StandardCharsets.UTF_8));
+        assertThat(readBody(socket)).isEqualTo("{}");
+        waitForEndPoint(socket).setIdleTimeout(50);
+
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        server.close();
+        assertThat(lateUseCount).hasValue(0);
     }
 
     @Test

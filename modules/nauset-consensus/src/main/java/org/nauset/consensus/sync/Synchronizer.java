@@ -331,11 +331,13 @@ public final class Synchronizer {
         long height = roundDownToSnapshot(getDownloadableHeight());
         long missedCount = Math.min(height, targetHeight) - chain.getDecidedHeight();
         long heldCount = Math.max(0, height - targetHeight);
-        return state == State.DOWNLOADING
+        boolean hasDroppedUnits = heldUnits.hasOverflowedAbove(chain.getDecidedHeight());
+        // A stall shows that the held units do not decide the next height, although they were estimated to.
+        return (state == State.DOWNLOADING || (state == State.STALLED && isFarBehind() && hasDroppedUnits))
                 && candidate.status().snapshotHeight() >= height
                 && height > chain.getDecidedHeight() + LAG_BLOCKS
                 && (missedCount >= heldCount + FAR_BEHIND_BLOCKS
-                        || heldUnits.hasOverflowedAbove(chain.getDecidedHeight()));
+                        || hasDroppedUnits);
     }
 
     private long roundDownToSnapshot(long height) {

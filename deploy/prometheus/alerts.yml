@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no recent checkpoint"
 
+      - alert: NausetBlockTimeDiffers
+        expr: abs(nauset_block_time_lag_seconds) > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a clock that differs from block time"
+
       - alert: NausetFinalitySlow
         expr: |
           sum by (instance) (rate(nauset_finality_latency_seconds_bucket{le=~"3|3\\.0"}[5m]))

@@ -315,3 +315,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: faulty, job: nauset}
             exp_annotations: {summary: "faulty has an approved reconfiguration that does not complete"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'nauset_block_time_lag_seconds{job="nauset", instance="faulty"}', values: '5x10'}
+      - {series: 'nauset_block_time_lag_seconds{job="nauset", instance="healthy"}', values: '5 2x9'}
+    alert_rule_test:
+      - alertname: NausetBlockTimeDiffers
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty has a clock that differs from block time"}

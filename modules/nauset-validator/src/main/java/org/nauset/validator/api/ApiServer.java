@@ -150,6 +150,12 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         return connections.getConnectionCount();
     }
 
+    /** Returns NaN before the first block after the start. */
+    public double computeBlockTimeLagSeconds() {
+        CertifiedBlock block = feed.getNewestBlock();
+        return block == null ? Double.NaN : (double) (System.currentTimeMillis() - block.getHeader().timestampMillis()) / 1000;
+    }
+
     public TrafficCounters getCounters() {
         return counters;
     }

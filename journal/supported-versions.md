@@ -32,3 +32,6 @@ Validators count the clients that do not name the newest version. Refusing an ac
 - Four activated a version that was no longer new.
 - Three depended on the beacon, which changes with the cluster ID. `CatchUpTest`'s rejoining at a snapshot failed for 2 of 40 combinations of seed, case and version, and
   `SlowLinkTest` received 18.1 MB where it allows 18.0.
+
+The first was a bug. A validator held units whose parents were missing, so it was stalled, not downloading, and only a downloading one could skip to a near snapshot. It asked for one
+74 blocks behind, when it had already dropped that snapshot's next rounds. A stalled validator that is far behind and drops units now asks at once. All 80 combinations of 20 seeds and four cases then passed.

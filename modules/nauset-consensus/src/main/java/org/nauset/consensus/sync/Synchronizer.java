@@ -336,8 +336,7 @@ public final class Synchronizer {
         return (state == State.DOWNLOADING || (state == State.STALLED && isFarBehind() && hasDroppedUnits))
                 && candidate.status().snapshotHeight() >= height
                 && height > chain.getDecidedHeight() + LAG_BLOCKS
-                && (missedCount >= heldCount + FAR_BEHIND_BLOCKS
-                        || hasDroppedUnits);
+                && (missedCount >= heldCount + FAR_BEHIND_BLOCKS || hasDroppedUnits);
     }
 
     private long roundDownToSnapshot(long height) {

@@ -153,7 +153,9 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     /** Returns NaN before the first block after the start. */
     public double computeBlockTimeLagSeconds() {
         CertifiedBlock block = feed.getNewestBlock();
-        return block == null ? Double.NaN : (double) (System.currentTimeMillis() - block.getHeader().timestampMillis()) / 1000;
+        return block == null
+                ? Double.NaN
+                : (double) (System.currentTimeMillis() - block.getHeader().timestampMillis()) / 1000;
     }
 
     public TrafficCounters getCounters() {

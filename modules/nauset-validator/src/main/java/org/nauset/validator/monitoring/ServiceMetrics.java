@@ -19,7 +19,10 @@ public final class ServiceMetrics {
     /** Returns what registers the series of one member. */
     public static IntConsumer register(
             MetricRegistry metrics, ApiServer server, SubmissionQueue submissions, Supplier<ServiceStatus> status) {
-        metrics.addGauge("block_time_lag_seconds", "The wall clock minus the newest block's timestamp.", server::computeBlockTimeLagSeconds);
+        metrics.addGauge(
+                "block_time_lag_seconds",
+                "The wall clock minus the newest block's timestamp.",
+                server::computeBlockTimeLagSeconds);
         metrics.addGauge("client_connections", "Open client connections.", server::getConnectionCount);
         metrics.addGauge("client_streams", "Open client streams.", server::getReceiptStreamCount, "kind", "receipts");
         metrics.addGauge("client_streams", "Open client streams.", server::getEntryStreamCount, "kind", "entries");

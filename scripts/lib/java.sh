@@ -50,6 +50,16 @@ is_private() {
   [[ -O $1 && $(ls -ldL -- "$1") == ?????-??-* ]]
 }
 
+# Appends options to JVM_OPTIONS that disable every garbage collector but the user's last choice, if there is one. The JVM
+# refuses to start with two.
+disable_other_collectors() {
+  local user_options="${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-} ${NAUSET_JAVA_OPTS:-} ${_JAVA_OPTIONS:-}" collector
+  [[ $user_options =~ .*-XX:\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC ]] || return 0
+  for collector in Serial Parallel G1 Z Shenandoah; do
+    [[ $collector == "${BASH_REMATCH[1]}" ]] || JVM_OPTIONS+=("-XX:-Use${collector}GC")
+  done
+}
+
 # Usage: exec_java LIBRARY_DIRECTORY MAIN_CLASS OPTIONS_DIRECTORY [ARGUMENT...]
 # The array JVM_OPTIONS holds the options that follow common.options.
 exec_java() {
@@ -61,6 +71,7 @@ exec_java() {
   # ValidatorJvm, the class path is not an argument, because ProcessHandle reads only 4 KiB of a command line.
   CLASSPATH=$(printf '%s\n' "$library_directory"/*.jar | LC_ALL=C sort | paste -s -d : -)
   export CLASSPATH
+  disable_other_collectors
   # NAUSET_JAVA_OPTS is split at white space, without file name expansion.
   set -f
   # shellcheck disable=SC2086

@@ -30,4 +30,43 @@ class ValidatorJvmTest {
                 .containsPattern(" UseCompressedOops += true")
                 .doesNotContain("warning");
     }
+
+    @ParameterizedTest
+    @CsvSource({"-XX:ActiveProcessorCount=1, G1", "-XX:+UseZGC, Z", "-XX:+UseSerialGC, Serial"})
+    void usesG1UnlessTheUserSelectsACollector(String option, String expectedCollector)
+            throws IOException, InterruptedException {
+        Path logFile = directory.resolve("flags.log");
+        Process process = ValidatorJvm.createProcessBuilder(
+                        List.of(option, "-Xmx64m", "-XX:+PrintFlagsFinal"), "-version", List.of(), logFile)
+                .start();
+
+        assertThat(process.waitFor()).isZero();
+        assertThat(Files.readString(logFile)).containsPattern(" Use" + expectedCollector + "GC += true");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "status, NAUSET_JAVA_OPTS, G1",
+        "tail, JAVA_TOOL_OPTIONS, Parallel",
+        "audit, JDK_JAVA_OPTIONS, Serial",
+        "gateway serve, _JAVA_OPTIONS, Serial",
+        "validator run, NAUSET_JAVA_OPTS, Z"
+    })
+    void launcherUsesTheCollectorOfAnEnvironmentVariable(String command, String variable, String collector)
+            throws IOException, InterruptedException {
+        Path logFile = directory.resolve("flags.log");
+        String script =
+                "source ../../scripts/lib/java.sh; exec_nauset lib src/main/resources/org/nauset/cli/jvm " + command;
+        ProcessBuilder builder = new ProcessBuilder("bash", "-euc", script)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile());
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("NAUSET_AOT_CACHE_DIR", "");
+        builder.environment().put("NAUSET_JAVA_OPTS", "-Xmx64m -XX:+PrintFlagsFinal -version");
+        builder.environment()
+                .merge(variable, "-XX:+Use" + collector + "GC", (existing, added) -> added + " " + existing);
+
+        assertThat(builder.start().waitFor()).isZero();
+        assertThat(Files.readString(logFile)).containsPattern(" Use" + collector + "GC += true");
+    }
 }

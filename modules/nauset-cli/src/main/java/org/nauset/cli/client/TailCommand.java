@@ -46,7 +46,7 @@ public final class TailCommand implements Runnable {
                 names = "--from-time",
                 paramLabel = "T",
                 converter = TimeConverter.class,
-                description = "The lowest block time, in RFC 3339.")
+                description = "The lowest block time, in ISO 8601 with an offset.")
         @Nullable
         Instant time;
     }

@@ -1,8 +1,8 @@
 package org.nauset.cli.client;
 
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import org.nauset.cli.IsoTimes;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -11,10 +11,9 @@ public final class TimeConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
         try {
-            return OffsetDateTime.parse(text).toInstant();
-        } catch (DateTimeParseException exception) {
-            throw new TypeConversionException(
-                    "time=" + text + "; expected an RFC 3339 time with an offset, such as 2027-01-31T17:00:00Z");
+            return IsoTimes.parseTime(text);
+        } catch (DateTimeException exception) {
+            throw new TypeConversionException("time=" + text + "; expected " + IsoTimes.EXPECTED_FORMAT);
         }
     }
 }

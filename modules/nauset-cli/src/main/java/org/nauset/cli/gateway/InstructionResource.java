@@ -2,8 +2,8 @@ package org.nauset.cli.gateway;
 
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.net.URI;
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -17,6 +17,7 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
+import org.nauset.cli.IsoTimes;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.receipt.ReceiptJson;
@@ -155,12 +156,10 @@ final class InstructionResource {
 
     private static @Nullable Instant parseDeadline(@Nullable String text) throws HttpRefusalException {
         try {
-            // An unescaped plus sign of an offset arrives as a space.
-            return text == null ? null : Instant.parse(text.replace(' ', '+'));
-        } catch (DateTimeParseException exception) {
+            return text == null ? null : IsoTimes.parseTime(text);
+        } catch (DateTimeException exception) {
             throw new HttpRefusalException(
-                    HttpStatus.BAD_REQUEST_400,
-                    "deadline=" + text + "; expected an RFC 3339 time with an offset, such as 2027-01-31T17:00:00Z");
+                    HttpStatus.BAD_REQUEST_400, "deadline=" + text + "; expected " + IsoTimes.EXPECTED_FORMAT);
         }
     }
 

@@ -81,7 +81,7 @@ public final class ExportCommand implements Runnable {
             names = "--from-time",
             paramLabel = "T",
             converter = TimeConverter.class,
-            description = "In place of --from: the lowest block time, in RFC 3339.")
+            description = "In place of --from: the lowest block time, in ISO 8601 with an offset.")
     @Nullable
     Instant fromTime;
 

@@ -264,22 +264,9 @@ export class ValidatorConnection {
   }
 
   private async requestNewestCommittee(known: Committee, signal: AbortSignal): Promise<Committee> {
-    try {
-      const request = { knownEpoch: known.epoch };
-      const { proofs } = await this.callUnary<{ proofs: Buffer[] }>(
-        "GetEpochs",
-        request,
-        DEFAULT_TIMEOUT_MILLIS,
-        signal,
-      );
-      return proofs.reduce((previous, proof) => verifyEpochProof(this.genesis, previous, proof), known);
-    } catch (error) {
-      // Release 0.1.0 has no epochs.
-      if ((error as grpc.ServiceError).code === grpc.status.UNIMPLEMENTED) {
-        return known;
-      }
-      throw error;
-    }
+    const request = { knownEpoch: known.epoch };
+    const { proofs } = await this.callUnary<{ proofs: Buffer[] }>("GetEpochs", request, DEFAULT_TIMEOUT_MILLIS, signal);
+    return proofs.reduce((previous, proof) => verifyEpochProof(this.genesis, previous, proof), known);
   }
 
   private createCursorSource(signal: AbortSignal, revocationClaims: Set<ValidatorConnection>): CursorSource {

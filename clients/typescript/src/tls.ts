@@ -1,11 +1,12 @@
 /** Authentication of a validator by the endorsement in its certificate. */
 import type { X509Certificate } from "node:crypto";
 import { once } from "node:events";
-import { connect } from "node:tls";
+import { type TLSSocket, connect } from "node:tls";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { ByteReader, VerificationError, createSignedMessage, encodeInteger } from "./encoding.js";
 import { getGenesisMember } from "./epoch.js";
 import type { Genesis } from "./genesis.js";
+import { openSocket } from "./socket.js";
 
 /** The DER from the extension's identifier up to its content. */
 const EXTENSION_PREFIX = Buffer.from(
@@ -71,27 +72,29 @@ export async function fetchCertificate(
   timeoutMillis: number,
   signal?: AbortSignal,
 ): Promise<X509Certificate> {
-  const separatorIndex = address.lastIndexOf(":");
-  const socket = connect({
-    host: address.slice(0, separatorIndex).replace(/^\[|\]$/g, ""),
-    port: Number(address.slice(separatorIndex + 1)),
-    minVersion: "TLSv1.3",
-    ALPNProtocols: ["h2"],
-    rejectUnauthorized: false,
-  });
-  const timer = setTimeout(
-    () => socket.destroy(new Error(`no TLS handshake with address=${address} within timeoutMillis=${timeoutMillis}`)),
-    timeoutMillis,
-  );
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), timeoutMillis);
+  const anySignal = AbortSignal.any(signal ? [signal, timeout.signal] : [timeout.signal]);
+  let socket: TLSSocket | undefined;
   try {
-    await once(socket, "secureConnect", { signal });
+    socket = connect({
+      socket: await openSocket(address, anySignal),
+      minVersion: "TLSv1.3",
+      ALPNProtocols: ["h2"],
+      rejectUnauthorized: false,
+    });
+    await once(socket, "secureConnect", { signal: anySignal });
     const certificate = socket.getPeerX509Certificate();
     if (certificate === undefined) {
       throw new VerificationError(`address=${address} presented no certificate`);
     }
     return certificate;
+  } catch (error) {
+    throw timeout.signal.aborted
+      ? new Error(`no TLS handshake with address=${address} within timeoutMillis=${timeoutMillis}`)
+      : error;
   } finally {
     clearTimeout(timer);
-    socket.destroy();
+    socket?.destroy();
   }
 }

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import { createServer as createHttpServer } from "node:http";
 import { type AddressInfo, type Socket, connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -227,4 +228,32 @@ test("reports a connection that is dropped silently, and keeps an idle one", OPT
 test("refuses another validator's certificate", OPTIONS, async () => {
   const otherAddress = genesis.getMember(1).client_address;
   await assert.rejects(ValidatorConnection.open(genesis, gatewayCredentials, 0, otherAddress), VerificationError);
+});
+
+test("opens every connection through the configured proxy", OPTIONS, async (context) => {
+  const validatorPort = Number(genesis.getMember(0).client_address.split(":")[1]);
+  let tunnelCount = 0;
+  const proxy = createHttpServer().on("connect", (_request, socket) => {
+    tunnelCount++;
+    const upstream = connect(validatorPort, "127.0.0.1").on("error", () => socket.destroy());
+    socket.on("error", () => upstream.destroy()).write("HTTP/1.1 200 OK\r\n\r\n");
+    socket.pipe(upstream).pipe(socket);
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  // The proxy's address is also the target, so a direct connection gets no TLS handshake.
+  const address = `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  Object.assign(process.env, { grpc_proxy: `http://${address}`, no_grpc_proxy: "example.invalid" });
+  context.after(() => {
+    delete process.env.grpc_proxy;
+    delete process.env.no_grpc_proxy;
+    proxy.close();
+  });
+
+  const reader = await ValidatorConnection.open(genesis, readerCredentials, 0, address);
+  context.after(() => reader.close());
+  for await (const entry of reader.readEntries(0n)) {
+    assert.equal(entry.position, 0n);
+    break;
+  }
+  assert.equal(tunnelCount, 2);
 });

@@ -1,14 +1,18 @@
 package org.nauset.client.internal.transport;
 
-import com.google.common.net.InetAddresses;
 import io.grpc.EquivalentAddressGroup;
+import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.NameResolver;
 import io.grpc.NameResolverProvider;
 import io.grpc.Status;
 import io.grpc.StatusOr;
 import java.io.IOException;
+import java.net.Authenticator;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -51,6 +55,34 @@ final class AddressResolverProvider extends NameResolverProvider {
         return 0;
     }
 
+    /** Returns null for a direct connection. gRPC's own detector ignores the proxy for a host with an underscore. Blocks. */
+    static @Nullable HttpConnectProxiedSocketAddress findProxiedAddress(
+            NetworkAddress target, @Nullable ProxySelector selector) throws IOException {
+        URI targetUri = URI.create("https://" + target);
+        Proxy proxy =
+                selector == null ? Proxy.NO_PROXY : selector.select(targetUri).get(0);
+        if (proxy.type() != Proxy.Type.HTTP || !(proxy.address() instanceof InetSocketAddress configured)) {
+            return null;
+        }
+        InetAddress proxyHost = InetAddress.getByName(configured.getHostString());
+        HttpConnectProxiedSocketAddress.Builder builder = HttpConnectProxiedSocketAddress.newBuilder()
+                .setTargetAddress(InetSocketAddress.createUnresolved(target.host(), target.port()))
+                .setProxyAddress(new InetSocketAddress(proxyHost, configured.getPort()));
+        PasswordAuthentication login = Authenticator.requestPasswordAuthentication(
+                configured.getHostString(),
+                proxyHost,
+                configured.getPort(),
+                "https",
+                "",
+                null,
+                targetUri.toURL(),
+                Authenticator.RequestorType.PROXY);
+        if (login != null) {
+            builder.setUsername(login.getUserName()).setPassword(new String(login.getPassword()));
+        }
+        return builder.build();
+    }
+
     private final class AddressResolver extends NameResolver {
         private final Args arguments;
         private @Nullable Listener2 listener;
@@ -89,13 +121,7 @@ final class AddressResolverProvider extends NameResolverProvider {
         private StatusOr<List<EquivalentAddressGroup>> resolveAddresses() {
             try {
                 NetworkAddress parsed = NetworkAddress.parse(address);
-                // Proxy settings are looked up by URI.
-                SocketAddress proxied = InetAddresses.isInetAddress(parsed.host())
-                                || URI.create("//" + parsed).getHost() == null
-                        ? null
-                        : arguments
-                                .getProxyDetector()
-                                .proxyFor(InetSocketAddress.createUnresolved(parsed.host(), parsed.port()));
+                SocketAddress proxied = findProxiedAddress(parsed, ProxySelector.getDefault());
                 return StatusOr.fromValue(
                         proxied != null
                                 ? List.of(new EquivalentAddressGroup(proxied))

@@ -1,5 +1,7 @@
 # A pause of the gateway's own process gave a false PRUNED
 
+**Replaced** by [one rule for all queries](quorum-query.md).
+
 **Found by** an independent tester (a model) that read [an attempted fix](bug-silent-validator-doubles-pruned-wait.md). It occurs with and without that change. It was reproduced only in simulation.
 
 **Symptom.** A quorum has answered `PRUNED`, and the only validator that retains the receipt has not yet sent it. After a pause of 15 s, the gateway ends with `PRUNED`.

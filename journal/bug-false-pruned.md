@@ -1,5 +1,7 @@
 # PRUNED was reported for data that a validator served
 
+**Replaced** by [one rule for all queries](quorum-query.md).
+
 **Found by.** Independent testers (models) of storage, of the client library and of the readers.
 
 **Symptom.** A repeated number failed with `PRUNED` while archives held its receipt (`gateway-false-pruned`,

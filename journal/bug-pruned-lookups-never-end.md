@@ -1,5 +1,7 @@
 # Lookups of many pruned receipts did not end
 
+**Replaced** by [one rule for all queries](quorum-query.md).
+
 **Found by.** An independent tester (a model) of the clients, with a durable gateway that restarted after pruning.
 
 **Symptom.** With four validators, 279 pruned repeats took 70 s, and 249 over 150 s beside a frozen validator. In simulated time with 16 validators, 2,000 did not end within the test's limit.

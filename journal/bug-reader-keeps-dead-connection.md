@@ -1,5 +1,7 @@
 # A reader concludes PRUNED without reconnecting to the only archive (open)
 
+**Replaced** by [one rule for all queries](quorum-query.md), which also fixes what this entry leaves open.
+
 **Found by** an independent tester (a model) of [the pause fix](bug-client-pause-false-pruned.md), on real processes.
 
 **How it showed.** A proxy dropped the packets of open connections to the only archive, and passed new ones. Five of six readers and `nauset tail` ended with `PRUNED`.

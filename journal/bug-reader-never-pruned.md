@@ -1,5 +1,7 @@
 # A reader never got PRUNED beside two lagging validators
 
+**Replaced** by [one rule for all queries](quorum-query.md).
+
 **Found by.** An independent tester (a model) of the first fixes of the client.
 
 **Symptom.** With two of seven validators cut off below the position, `readBlock` returned null for ever. The new rule for

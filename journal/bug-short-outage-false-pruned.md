@@ -1,5 +1,7 @@
 # A short outage of the only archive gave a false PRUNED
 
+**Replaced** by [one rule for all queries](quorum-query.md).
+
 **Found by.** An independent tester (a model) of the [parallel lookups](bug-pruned-lookups-never-end.md).
 
 **Symptom.** Three validators had pruned 1,000 repeated numbers, and the fourth had them behind a slow link. When it refused connections for 3 s, 32 of them failed with `PRUNED`.

@@ -1,5 +1,7 @@
 # A silent validator delays a gateway's PRUNED by two timeouts (open)
 
+**Replaced** by [one rule for all queries](quorum-query.md), which also fixes what this entry leaves open.
+
 **Found by** the author of [an earlier fix](bug-pruned-lookups-block-start.md), with the script of an independent tester (a model).
 
 **Symptom.** Beside a frozen validator, a durable gateway's start after pruning took 52 s. The script allows 45 s.

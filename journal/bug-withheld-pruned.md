@@ -1,5 +1,7 @@
 # Liars withheld PRUNED
 
+**Replaced** by [one rule for all queries](quorum-query.md).
+
 **Found by.** An independent tester (a model) of the first fixes of the client, for two liars and a reader. A developer (a model) found the rest by reading.
 
 **Symptom.** With at most f faulty validators, a client waited instead of reporting that retention had deleted its data.

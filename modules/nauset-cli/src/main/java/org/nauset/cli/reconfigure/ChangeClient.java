@@ -117,7 +117,8 @@ public final class ChangeClient implements AutoCloseable {
         });
         if (replies.values.size() <= view.getCommittee().getFaultBound()) {
             throw createFailure(
-                    "only %s validators have taken the approvals; repeat this command".formatted(replies.values.size()),
+                    "only %s validators have confirmed the approvals, which may take effect all the same; repeat this command"
+                            .formatted(replies.values.size()),
                     replies);
         }
         return merged;

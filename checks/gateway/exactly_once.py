@@ -32,18 +32,16 @@ THREAD_COUNT = 400
 # Below the takeover timeout, so that callers abandon requests that a frozen instance later resumes.
 REQUEST_TIMEOUT_SECONDS = 3
 REPEATED_FRACTION = 0.25
-# These keys are not the UUID in their payloads.
-SUFFIXED_FRACTION = 0.25
 WITHHELD_KEY_COUNT = 8
-# Over several receipt latencies, so that the last keys are in every stage from an unsent tag to an unsent instruction.
+# Over several receipt latencies, so that the last keys are in every stage from unsigned to final.
 STREAMED_KEY_COUNT = 400
 STREAM_INTERVAL_SECONDS = 0.002
-# Above the timeout of one attempt of the gateway's discovery.
+# Above every timeout of the gateway's start.
 OUTAGE_SECONDS = 65
 
 
 def create_key() -> str:
-    return str(uuid.uuid4()) + (":suffix" if random.random() < SUFFIXED_FRACTION else "")
+    return str(uuid.uuid4())
 
 
 def create_payload(key: str) -> bytes:
@@ -198,7 +196,7 @@ class FaultInjector:
 
 
 def lose_withheld_keys(injector: FaultInjector, callers: Callers, streamed_count: int) -> list[str]:
-    """The journal loses keys whose tags or instructions only a frozen validator has. They are repeated before it resumes."""
+    """The journal loses keys whose instructions only a frozen validator has. They are repeated before it resumes."""
     keys = [create_key() for _ in range(streamed_count + WITHHELD_KEY_COUNT)]
     active = injector.find_active()
     metrics = send_request(active, "GET", "/metrics")[1].splitlines()
@@ -230,11 +228,14 @@ def lose_withheld_keys(injector: FaultInjector, callers: Callers, streamed_count
 
 def find_violations(deployment: Deployment, keys: list[str], replies: list[tuple[str, int | str]]) -> list[str]:
     positions = collections.defaultdict(list)
+    violations = []
     for entry in deployment.read_entries():
         if entry["kind"] == "instruction":
             positions[base64.b64decode(entry["payload_base64"])].append(entry["position"])
+        elif entry["kind"] != "open_session":
+            violations.append(f"position={entry['position']} has kind={entry['kind']}; expected one entry per payment")
     unknown_payloads = positions.keys() - map(create_payload, keys)
-    violations = [f"unknown payload at positions={positions[payload]}" for payload in unknown_payloads]
+    violations += [f"unknown payload at positions={positions[payload]}" for payload in unknown_payloads]
     for key, position in replies:
         if positions[create_payload(key)] != [position]:
             violations.append(f"key={key} has positions={positions[create_payload(key)]}; its reply was {position}")
@@ -274,7 +275,7 @@ def main() -> None:
             fault_counts[inject_fault.__name__] += 1
             injector.wait_for_instances()
             callers.wait_for_replies()
-        # Without streamed keys, no entry in the order reveals the rollback, so the short fence must suffice.
+        # Without streamed keys, no entry in the order reveals the rollback, so only the new session excludes the withheld ones.
         for streamed_count in (0, STREAMED_KEY_COUNT):
             injector.take_snapshot()
             keys += lose_withheld_keys(injector, callers, streamed_count)

@@ -5,6 +5,8 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SeededRandom;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -69,7 +71,9 @@ record RunConfiguration(
         int maxEnvelopeBytes = Math.min(ProtocolParameters.ENVELOPE_BYTES_LIMIT, maxUnitBytes - Integer.BYTES);
         return new ProtocolParameters(
                 hasLargeUnits || random.drawBoolean(0.3)
-                        ? maxEnvelopeBytes - Envelope.OVERHEAD_BYTES - Integer.BYTES
+                        ? maxEnvelopeBytes
+                                - Envelope.OVERHEAD_BYTES
+                                - Envelope.computeFramingBytes(WireFormat.NEWEST, Attributes.NONE)
                         : random.drawOneOf(64, 300),
                 maxEnvelopeBytes,
                 maxUnitBytes,

@@ -15,7 +15,7 @@ public record ProtocolRules(int version) {
     public static final int OLDEST_VOTING_VERSION = ProtocolRules.NEWEST_VERSION - 1;
 
     /** The highest version that this release can run, and the one in which a new cluster starts. */
-    public static final int NEWEST_VERSION = 3;
+    public static final int NEWEST_VERSION = 4;
 
     /** What the operators of a cluster below {@link #OLDEST_VOTING_VERSION} must do. */
     public static final String UPGRADE_STEP = "run release 0.3.0 and activate protocol version 3 first";

@@ -16,6 +16,8 @@ import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
@@ -185,7 +187,9 @@ public final class ChangeSchedule {
                 : new ProtocolParameters(
                         Math.min(
                                 2 * current.maxPayloadBytes(),
-                                current.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES - Integer.BYTES),
+                                current.maxEnvelopeBytes()
+                                        - Envelope.OVERHEAD_BYTES
+                                        - Envelope.computeFramingBytes(WireFormat.NEWEST, Attributes.NONE)),
                         current.maxEnvelopeBytes(),
                         current.maxUnitBytes(),
                         random.drawOneOf(2, 8, 512),

@@ -122,7 +122,8 @@ final class WorkloadClient {
                 ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS,
                 (parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES) / 12);
         int count = random.drawBoolean(0.01) ? random.nextInt(1, maxCount + 1) : random.drawOneOf(1, 1, 1, 2, 4);
-        int maxPayloadBytes = count == 1 ? Math.min(MAX_DRAWN_PAYLOAD_BYTES, parameters.maxPayloadBytes()) : 8;
+        int maxPayloadBytes =
+                count == 1 ? Math.min(MAX_DRAWN_PAYLOAD_BYTES, computeMaxPayloadBytes(Attributes.NONE)) : 8;
         NavigableMap<Long, Bytes> accepted = new TreeMap<>();
         for (int index = 0; index < count; index++) {
             Bytes payload = random.drawBytes((int) random.drawLogUniform(1, maxPayloadBytes + 2L) - 1);
@@ -149,14 +150,20 @@ final class WorkloadClient {
     void submitMaximalInstructions() {
         for (int index = 0; application != null && index < 2 * validators.size(); index++) {
             burstSequences.add(application.submitPayload(
-                    context.random().drawBytes(keys.getGenesis().parameters().maxPayloadBytes()), null));
+                    context.random().drawBytes(computeMaxPayloadBytes(Attributes.NONE)), null));
         }
+    }
+
+    /** The largest payload to which the production client can add its request digest. */
+    private int computeMaxPayloadBytes(Attributes attributes) {
+        Bytes requestDigest = Bytes.wrap(new byte[Attributes.PLAIN_REQUEST_DIGEST_BYTES]);
+        return Envelope.computeMaxPayloadBytes(
+                keys.getGenesis().parameters(), WireFormat.NEWEST, attributes.withRequestDigest(requestDigest));
     }
 
     private @Nullable Instant drawDeadline(Bytes payload) {
         if (!changes.getCommittee().getRules().hasDeadlines()
-                || payload.getLength() + Long.BYTES
-                        > keys.getGenesis().parameters().maxPayloadBytes()
+                || payload.getLength() > computeMaxPayloadBytes(Attributes.NONE.withDeadlineMillis(0))
                 || context.random().nextBoolean()) {
             return null;
         }

@@ -132,6 +132,9 @@ def upgrade_validators(cluster: Cluster) -> None:
     # Each release recovers a lost disk while only the other release can serve its snapshot and blocks.
     cluster.restart_validator(0, CURRENT, delete_data=True)
     cluster.restart_validator(1, CURRENT)
+    # Before the activation, a validator can return to the previous release with its data.
+    cluster.restart_validator(1, PREVIOUS)
+    cluster.restart_validator(1, CURRENT)
     cluster.restart_validator(2, CURRENT)
     cluster.restart_validator(3, PREVIOUS, delete_data=True)
     proposal = "reconfigure propose --config members/0/member.toml --output unused --protocol-version 4"

@@ -3,7 +3,6 @@ package org.nauset.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,7 +27,6 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.JsonDocuments;
-import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.LocalDisk;
@@ -120,7 +118,6 @@ class StoredReleaseTest {
 
     @Test
     void refusesToStartInAnEarlierProtocolVersionAndChangesNoFile() throws IOException {
-        assumeTrue(ProtocolRules.OLDEST_VOTING_VERSION > 2);
         copyFixture("0.2.0");
         ValidatorConfig config = writeConfig(0, LoopbackPorts.reservePorts(12));
         Map<Path, Bytes> files = readFiles();

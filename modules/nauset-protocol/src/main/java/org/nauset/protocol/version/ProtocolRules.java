@@ -12,7 +12,7 @@ public record ProtocolRules(int version) {
     public static final int SESSION_VERSION = 4;
 
     /** The lowest version in which this release creates and signs anything. It reads the data of every version. */
-    public static final int OLDEST_VOTING_VERSION = ProtocolRules.NEWEST_VERSION - 1;
+    public static final int OLDEST_VOTING_VERSION = 3;
 
     /** The highest version that this release can run, and the one in which a new cluster starts. */
     public static final int NEWEST_VERSION = 4;

@@ -60,7 +60,7 @@ public final class BlockTimeChecker {
         hasLostCorrectMajority = epoch.startTimestampMillis() > getTrueMillis() + TOLERANCE_MILLIS;
         int validatorCount = committee.getValidatorCount();
         majority = validatorCount / 2 + 1;
-        datingCount = committee.getRules().datesBlocksByFaultBound() ? committee.getFaultBound() + 1 : majority;
+        datingCount = committee.getFaultBound() + 1;
         newestRounds = new long[validatorCount];
         aheadRounds = new long[validatorCount];
         sentUnits = Stream.<NavigableMap<Long, SentUnit>>generate(TreeMap::new)

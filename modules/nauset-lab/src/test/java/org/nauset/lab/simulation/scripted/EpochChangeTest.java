@@ -232,12 +232,9 @@ class EpochChangeTest {
         changes.waitForVoters(0, 1, 2, 3);
 
         assertThat(laterUnits.stream()
-                        .flatMap(unit ->
-                                UnitPayload.parseEnvelopes(
-                                        unit.payload(),
-                                        changes.chain.getCommittee().parameters(),
-                                        1)
-                                        .stream())
+                        .flatMap(unit -> UnitPayload.parseEnvelopes(
+                                unit.payload(), changes.chain.getCommittee().parameters(), ProtocolRules.NEWEST_VERSION)
+                                .stream())
                         .map(Envelope::getKind))
                 .containsOnly(EntryKind.INSTRUCTION);
         assertThat(cluster.getEventCount("outcome_bad_signature")).isPositive();

@@ -1,7 +1,6 @@
 package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,7 +21,6 @@ import org.nauset.lab.simulation.cluster.ProcessTiming;
 import org.nauset.lab.simulation.cluster.SimulatedProcess;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.ChangeState;
-import org.nauset.protocol.version.ProtocolRules;
 
 /** What /maintenancez and /readyz learn from the core. */
 class MaintenanceTest {
@@ -281,7 +279,6 @@ class MaintenanceTest {
 
     @Test
     void peerWhoseReleaseLacksTheEpochsVersionCountsAsStopped() {
-        assumeTrue(PeerVersion.OLDEST.lacksRules(ProtocolRules.NEWEST));
         ScriptedCluster cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
         ScriptedChanges changes = new ScriptedChanges(cluster);
         cluster.simulation.getNetwork().setPeerVersion(3, PeerVersion.OLDEST);

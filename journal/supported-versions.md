@@ -35,3 +35,6 @@ Validators count the clients that do not name the newest version. Refusing an ac
 
 The first was a bug. A validator held units whose parents were missing, so it was stalled, not downloading, and only a downloading one could skip to a near snapshot. It asked for one
 74 blocks behind, when it had already dropped that snapshot's next rounds. A stalled validator that is far behind and drops units now asks at once. All 80 combinations of 20 seeds and four cases then passed.
+
+Version 4 changed the cluster ID again, and two more limits turned out to be fitted to one beacon. `BacklogFetchTest` sampled a lag once and allowed 4 rounds; over 8 seeds it oscillates between 0 and 6 in version 3, and
+0 and 7 in version 4. `FloodPacingTest` allowed 6 uncertified rounds; the maxima of 8 seeds were 9, 7 and six times 6. Both now apply the old limit to the median of five seeds, including the old one, and a wider limit to the worst.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -29,8 +30,9 @@ class FloodPacingTest {
     }
 
     private static ScriptedCluster startFlood(
-            List<FaultAction> actions, Map<Integer, ProcessTiming> timingsByValidator) {
+            long seed, List<FaultAction> actions, Map<Integer, ProcessTiming> timingsByValidator) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.seed = seed;
             script.validatorCount = FLOODER_COUNT + HONEST_INDEXES.size();
             script.timing = createTiming(SIGNATURE_MICROS);
             script.timingsByValidator = timingsByValidator;
@@ -47,7 +49,7 @@ class FloodPacingTest {
     @ParameterizedTest
     @MethodSource("listFloods")
     void validatorThatIsTooSlowForItsChecksStillCreatesUnits(List<FaultAction> actions) {
-        ScriptedCluster cluster = startFlood(actions, Map.of(9, createTiming(20 * SIGNATURE_MICROS)));
+        ScriptedCluster cluster = startFlood(1, actions, Map.of(9, createTiming(20 * SIGNATURE_MICROS)));
 
         cluster.runLoad(600, 500, HONEST_INDEXES);
 
@@ -55,18 +57,29 @@ class FloodPacingTest {
                 .isGreaterThan(cluster.getStatus(9).quorumRound() - 8);
     }
 
+    /** The beacon decides how many flooded units one block takes, so the largest lag is judged over several clusters. */
     @ParameterizedTest
     @MethodSource("listFloods")
     void roundsDoNotOutrunTheSignatureChecks(List<FaultAction> actions) {
-        ScriptedCluster cluster = startFlood(actions, Map.of());
-        long startRound = cluster.getStatus(FLOODER_COUNT).quorumRound();
+        long[] maxLags = LongStream.rangeClosed(1, 5)
+                .map(seed -> measureMaxLagRounds(startFlood(seed, actions, Map.of())))
+                .sorted()
+                .toArray();
 
+        assertThat(maxLags[2]).isLessThanOrEqualTo(6);
+        // Creation pauses at eight waiting batches, and a decision takes two rounds.
+        assertThat(maxLags[4]).isLessThanOrEqualTo(10);
+    }
+
+    private static long measureMaxLagRounds(ScriptedCluster cluster) {
+        long startRound = cluster.getStatus(FLOODER_COUNT).quorumRound();
+        long maxLagRounds = 0;
         for (int sequence = 600; sequence < 900; sequence += 10) {
             cluster.runLoad(sequence, 10, HONEST_INDEXES);
             CoreStatus status = cluster.getStatus(FLOODER_COUNT);
-            assertThat(status.quorumRound() - status.certifiedHeight()).isLessThanOrEqualTo(6);
+            maxLagRounds = Math.max(maxLagRounds, status.quorumRound() - status.certifiedHeight());
         }
-
         assertThat(cluster.getStatus(FLOODER_COUNT).quorumRound() - startRound).isBetween(12L, 40L);
+        return maxLagRounds;
     }
 }

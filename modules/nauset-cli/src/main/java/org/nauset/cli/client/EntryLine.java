@@ -1,5 +1,8 @@
 package org.nauset.cli.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
+import org.nauset.client.receipt.AttributeFields;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
@@ -16,6 +19,7 @@ public record EntryLine(
         long ordinal,
         long height,
         long timestamp,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Object> attributes,
         byte[] payloadBase64) {
 
     public static EntryLine fromEntry(Entry entry, BlockHeader header) {
@@ -28,6 +32,7 @@ public record EntryLine(
                 entry.ordinal(),
                 header.height(),
                 header.timestampMillis(),
+                AttributeFields.formatAttributes(entry.attributes()),
                 entry.payload().toByteArray());
     }
 }

@@ -54,15 +54,16 @@ public final class ReceiptCommand {
         Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile);
         long verifiedCount = LineFiles.verifyLines(receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> {
             EntryLeaf leaf = ReceiptJson.verifyLine(json, verifier).leaf();
-            if (payloadDigest != null && leaf.kind() == EntryKind.CANCELLATION) {
-                throw new MalformedException("it has kind=cancellation; expected an entry that orders " + payloadFile);
+            String kindName = leaf.kind().name().toLowerCase(Locale.ROOT);
+            if (payloadDigest != null
+                    && leaf.kind() != EntryKind.INSTRUCTION
+                    && !leaf.kind().isRegistration()) {
+                throw new MalformedException(
+                        "it has kind=" + kindName + "; expected an entry that orders " + payloadFile);
             }
             if (payloadDigest != null && !leaf.payloadDigest().equals(payloadDigest)) {
                 throw new MalformedException("it has kind=%s and payload_digest=%s; expected that of %s"
-                        .formatted(
-                                leaf.kind().name().toLowerCase(Locale.ROOT),
-                                leaf.payloadDigest().toHex(),
-                                payloadFile));
+                        .formatted(kindName, leaf.payloadDigest().toHex(), payloadFile));
             }
         });
         StandardOutput.printLine(new ResultLine(verifiedCount));

@@ -1,5 +1,7 @@
 package org.nauset.client.receipt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.EntryLeaf;
@@ -26,6 +28,7 @@ public final class ReceiptJson {
             int member,
             long ordinal,
             Bytes payloadDigest,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Object> attributes,
             long height,
             long timestamp,
             Bytes merklePath,
@@ -44,6 +47,7 @@ public final class ReceiptJson {
                 leaf.memberIndex(),
                 leaf.ordinal(),
                 leaf.payloadDigest().toBytes(),
+                AttributeFields.formatAttributes(leaf.attributes()),
                 header.height(),
                 header.timestampMillis(),
                 receipt.merklePath(),
@@ -56,7 +60,7 @@ public final class ReceiptJson {
         MalformedException.checkRange("lineLength", text.length(), 1, MAX_LINE_LENGTH);
         ReceiptLine line;
         try {
-            line = JsonDocuments.parseDocument(text, ReceiptLine.class);
+            line = JsonDocuments.parseDocument(text, ReceiptLine.class, Map.of("attributes", Map.of()));
         } catch (IllegalArgumentException exception) {
             throw new MalformedException(String.valueOf(exception.getMessage()));
         }
@@ -67,13 +71,15 @@ public final class ReceiptJson {
                 "timestamp", line.timestamp(), header.timestampMillis(), header.timestampMillis());
         MalformedException.checkRange("member", line.member(), 0, Member.MAX_MEMBER_COUNT - 1L);
         EntryLeaf leaf = new EntryLeaf(
+                header.format(),
                 line.position(),
                 line.kind(),
                 line.member(),
                 Digest.decode(line.gateway()),
                 line.ordinal(),
                 line.sequence(),
-                Digest.decode(line.payloadDigest()));
+                Digest.decode(line.payloadDigest()),
+                AttributeFields.parseAttributes(line.attributes()));
         Receipt receipt = new Receipt(leaf, line.merklePath(), checkpoint);
         verifier.verifyReceipt(receipt);
         return receipt;

@@ -117,7 +117,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     private final Deque<Generation> generations = new ArrayDeque<>();
     private final BitSet forgers = new BitSet();
     private boolean hasEpochEnded;
-    private UnitTime time = new UnitTime(0, 0, Long.MIN_VALUE, 0);
+    private UnitTime time = new UnitTime(0, 0, Long.MIN_VALUE, 0, false);
 
     /** @param isFaulty true for a creator that is proven faulty, whose copies are ignored */
     public AncestorEnvelopes(int validatorCount, UnitGraph graph, ClientRegistry registry, IntPredicate isFaulty) {
@@ -161,7 +161,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
 
     @Override
     public boolean needsClockFrame() {
-        return time.isClamped();
+        return time.needsClockFrame();
     }
 
     @Override

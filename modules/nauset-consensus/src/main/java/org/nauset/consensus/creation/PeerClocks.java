@@ -11,8 +11,8 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.protocol.unit.ClockFrames;
 import org.nauset.protocol.unit.UnitHeader;
-import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Estimates each validator's clock from that in its newest unit, plus the monotonic time since then. */
@@ -96,11 +96,12 @@ final class PeerClocks {
         return creator != context.getOwnIndex() && context.ports().network().getSendCapacityBytes(creator) > 0;
     }
 
-    /** Only a unit's first envelope may displace its clock frame. */
+    /** Only a unit's first envelope may displace its clock, and only in protocol version 3. */
     boolean hasSpaceForClock(AdmittedUnit unit) {
-        return unit.getEnvelopeCount() != 1
+        return context.cluster().getCommittee().getRules().hasUnitClockField()
+                || unit.getEnvelopeCount() != 1
                 || unit.getClockMillis() != unit.getHeader().timestampMillis()
-                || UnitPayload.hasSpaceForClock(
+                || ClockFrames.hasSpaceForClock(
                         1, unit.getPayloadBytes(), context.cluster().getParameters());
     }
 

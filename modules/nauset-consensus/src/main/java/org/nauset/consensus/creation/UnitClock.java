@@ -103,7 +103,9 @@ public final class UnitClock {
         previousRound = round;
         // An envelope that precedes the bound waits no longer, however often the own clock jumps.
         long maxAcceptedMillis = Math.max(nowMillis - ageMillis + MAX_LAG_MILLIS, bound.monotonicMillis());
-        return new UnitTime(clockMillis, timestampMillis, maxAcceptedMillis, clockMillis - ageMillis);
+        boolean needsClockFrame = timestampMillis < clockMillis
+                && !context.cluster().getCommittee().getRules().hasUnitClockField();
+        return new UnitTime(clockMillis, timestampMillis, maxAcceptedMillis, clockMillis - ageMillis, needsClockFrame);
     }
 
     /**

@@ -21,6 +21,8 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.ParsedPayload;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
@@ -68,7 +70,7 @@ public final class UnitCreator {
     private long createdMillis;
     private long broadcastMillis;
     private boolean isSyncing;
-    /** The previous unit needed a clock frame and had no space for it, so the next one takes no envelope. */
+    /** In protocol version 3: the previous unit needed a clock frame and had no space for it, so the next one takes no envelope. */
     private boolean hasOmittedClock;
 
     public UnitCreator(
@@ -177,7 +179,7 @@ public final class UnitCreator {
         UnitTime time = unitClock.assignTime(
                 round,
                 Stream.concat(strongParents.stream(), weakParents.stream()).toList());
-        boolean needsClock = time.isClamped() && hasOmittedClock;
+        boolean needsClock = time.needsClockFrame() && hasOmittedClock;
         // A record takes a unit by itself, so that it always fits.
         ControlRecord record = records.get();
         // So does a root of nonces, because gateways get that unit and must not see other gateways' payloads.
@@ -189,14 +191,11 @@ public final class UnitCreator {
         if (!envelopes.stream().allMatch(content::addEnvelope)) {
             throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
         }
-        Bytes payload = time.isClamped() ? content.encodePayloadWithClock(time.clockMillis()) : content.encodePayload();
-        if (record != null) {
-            payload = UnitPayload.encodeRecord(
-                    record, time.clockMillis(), context.cluster().getParameters());
-        } else if (nonceRoot != null) {
-            payload = UnitPayload.encodeNonceRoot(
-                    nonceRoot, time.clockMillis(), context.cluster().getParameters());
-        }
+        Committee committee = context.cluster().getCommittee();
+        List<Bytes> frames =
+                nonceRoot == null ? content.encodeFrames() : List.of(UnitPayload.encodeNonceFrame(nonceRoot));
+        Bytes payload = UnitPayload.encode(committee, time.timestampMillis(), time.clockMillis(), record, frames);
+        ParsedPayload parsedPayload = ParsedPayload.parse(payload, committee);
         UnitHeader header = new UnitHeader(
                 context.getOwnIndex(),
                 round,
@@ -204,10 +203,10 @@ public final class UnitCreator {
                 strongParentCreators,
                 UnitHeader.computeControlHash(strongParentDigests),
                 weakParents,
-                UnitPayload.computeDigest(payload),
+                parsedPayload.computeDigest(),
                 Bytes.wrap(
                         context.keys().beaconShareKey().sign(UnitHeader.createBeaconMessage(signingContext, round))));
-        header.checkStructure(context.cluster().getCommittee());
+        header.checkStructure(committee);
         Unit unit = new Unit(SignedHeader.sign(signingContext, context.keys().validatorKey(), header), payload);
         hasOmittedClock = UnitPayload.readClockMillis(unit) != time.clockMillis();
         ownEnvelopes.addUnit(unit.getReference(), envelopes, content.getEnvelopeIndexes());
@@ -227,9 +226,7 @@ public final class UnitCreator {
             broadcastMillis = context.getNowMillis();
             context.outbox().broadcast(new UnitMessage(List.of(), unit));
             listener.handleDurableUnit(
-                    VerifiedUnit.parseTrustedUnit(unit, context.cluster().getCommittee()),
-                    strongParentDigests,
-                    location);
+                    new VerifiedUnit(unit, parsedPayload.getEnvelopes()), strongParentDigests, location);
         });
     }
 }

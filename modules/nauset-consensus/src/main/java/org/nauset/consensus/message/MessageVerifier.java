@@ -7,10 +7,10 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.unit.ForkProof;
+import org.nauset.protocol.unit.ParsedPayload;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
-import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -62,7 +62,8 @@ public final class MessageVerifier {
     private VerifiedUnit verifyUnit(UnitMessage message) {
         Unit unit = message.unit();
         verifyHeader(unit.signedHeader());
-        if (!UnitPayload.computeDigest(unit.payload()).equals(unit.getHeader().payloadDigest())) {
+        ParsedPayload payload = ParsedPayload.parse(unit.payload(), cluster.getCommittee());
+        if (!payload.computeDigest().equals(unit.getHeader().payloadDigest())) {
             throw new MalformedException("payload of unit=" + unit.getReference() + " differs from its digest");
         }
         if (!message.strongParentDigests().isEmpty()
@@ -70,7 +71,7 @@ public final class MessageVerifier {
             throw new MalformedException(
                     "parent list of unit=" + unit.getReference() + " differs from its control hash");
         }
-        return VerifiedUnit.parseTrustedUnit(unit, cluster.getCommittee());
+        return new VerifiedUnit(unit, payload.getEnvelopes());
     }
 
     private void verifyHeader(SignedHeader signedHeader) {

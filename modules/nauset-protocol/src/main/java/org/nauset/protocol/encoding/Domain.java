@@ -14,6 +14,7 @@ public enum Domain {
     PAYLOAD("payload"),
     UNIT("unit"),
     UNIT_PAYLOAD("unit-payload"),
+    V4_UNIT_PAYLOAD("unit-payload4"),
     PARENTS("parents"),
     BEACON("beacon"),
     ALERT("alert"),

@@ -64,7 +64,7 @@ public final class JsonDocuments {
     }
 
     /** @param defaults by name, the values of the top-level fields that the documents of earlier releases lack */
-    public static <T> T parseDocument(String json, Class<T> type, Map<String, Integer> defaults) {
+    public static <T> T parseDocument(String json, Class<T> type, Map<String, ?> defaults) {
         try {
             T document = defaults.isEmpty()
                     ? MAPPER.readValue(json, type)
@@ -78,10 +78,10 @@ public final class JsonDocuments {
         }
     }
 
-    private static JsonNode parseTree(String json, Map<String, Integer> defaults) throws JsonProcessingException {
+    private static JsonNode parseTree(String json, Map<String, ?> defaults) throws JsonProcessingException {
         JsonNode tree = MAPPER.readValue(json, JsonNode.class);
         if (tree instanceof ObjectNode fields) {
-            defaults.forEach((name, value) -> fields.putIfAbsent(name, fields.numberNode(value)));
+            defaults.forEach((name, value) -> fields.putIfAbsent(name, MAPPER.valueToTree(value)));
         }
         return tree;
     }
@@ -99,7 +99,7 @@ public final class JsonDocuments {
 
     /** @param defaults as in {@link #parseDocument(String, Class, Map)} */
     public static <T, R> R readFile(
-            Path file, int maxSizeBytes, Class<T> type, Map<String, Integer> defaults, Function<T, R> converter) {
+            Path file, int maxSizeBytes, Class<T> type, Map<String, ?> defaults, Function<T, R> converter) {
         String json = TextFiles.readText(file, maxSizeBytes);
         try {
             return converter.apply(parseDocument(json, type, defaults));
@@ -230,10 +230,15 @@ public final class JsonDocuments {
         @Override
         public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
             String text = context.readValue(parser, String.class);
-            // In a Turkish locale, release 0.1.0 wrote every "i" without its dot.
-            Object constant = constantsByName.get(text.contains("i") ? text : text.replace('\u0131', 'i'));
+            Object constant = constantsByName.get(text);
             if (constant == null) {
-                throw new IllegalArgumentException("expected one of " + constantsByName.keySet());
+                // A program that compares the text must never read another value than the one that was verified.
+                String dottedText = text.replace('\u0131', 'i');
+                throw new IllegalArgumentException(
+                        constantsByName.containsKey(dottedText)
+                                ? "it has a dotless i, which release 0.1.0 wrote in a Turkish locale; replace it by \""
+                                        + dottedText + "\""
+                                : "expected one of " + constantsByName.keySet());
             }
             return constant;
         }

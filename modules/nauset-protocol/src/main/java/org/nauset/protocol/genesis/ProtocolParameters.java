@@ -34,6 +34,9 @@ public record ProtocolParameters(
     /** Limit of maxUnitBytes; peer frames and log records are sized from it. */
     public static final int UNIT_BYTES_LIMIT = 4 << 20;
 
+    /** Limit of maxUnitEnvelopes. */
+    public static final int UNIT_ENVELOPES_LIMIT = 1 << 16;
+
     /** Limit of maxEnvelopeBytes. One envelope fits the client API's 1 MiB target for a request. */
     public static final int ENVELOPE_BYTES_LIMIT = 1_000_000;
 
@@ -54,7 +57,7 @@ public record ProtocolParameters(
                 Math.min(ENVELOPE_BYTES_LIMIT, maxUnitBytes - Integer.BYTES));
         MalformedException.checkRange(
                 "max_payload_bytes", maxPayloadBytes, 64, maxEnvelopeBytes - ENVELOPE_OVERHEAD_BYTES - Integer.BYTES);
-        MalformedException.checkRange("max_unit_envelopes", maxUnitEnvelopes, 1, 1 << 16);
+        MalformedException.checkRange("max_unit_envelopes", maxUnitEnvelopes, 1, UNIT_ENVELOPES_LIMIT);
         MalformedException.checkRange("max_unit_instructions", maxUnitInstructions, MAX_ENVELOPE_INSTRUCTIONS, 1 << 18);
         MalformedException.checkRange("gc_depth", gcDepth, 2, 1000);
         MalformedException.checkRange("sequence_window", sequenceWindow, MAX_ENVELOPE_INSTRUCTIONS, 1 << 20);

@@ -8,30 +8,67 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.Domain;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
-/** The encoding of a unit's payload: frames, each preceded by its 4-byte length. A frame is an envelope, except that the first
- * may hold the creator's clock. That frame is too short for an envelope, so every release skips it in blocks. The same
- * holds for a control record, which counts only as the first frame that is not the clock, and for a root of nonces.
+/**
+ * The encoding of a unit's payload: the format's prefix; the lead of the creator's clock over the unit's timestamp (8 bytes); a
+ * control record as bytes, empty for none; and frames as bytes, each of which should be an envelope. A payload without a lead, a
+ * record and a frame may be empty. {@link ClockFrames} describes the earlier format.
  */
 public final class UnitPayload {
-    private static final int CLOCK_FRAME_BYTES = Integer.BYTES + Long.BYTES;
+    /** The prefix, the clock's lead and the record's length, which do not count towards maxUnitBytes. */
+    static final int FIELD_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
     /** Precedes a root of nonces, so that its frame is never taken for a control record. */
-    private static final int NONCE_MARKER = 0xC1;
+    private static final int NONCE_PREFIX = 0xC1;
 
     private UnitPayload() {}
 
+    /** The payload of a unit of committee. The clock must not be below the timestamp. */
+    public static Bytes encode(
+            Committee committee,
+            long timestampMillis,
+            long clockMillis,
+            @Nullable ControlRecord record,
+            List<Bytes> frames) {
+        if (committee.getRules().hasUnitClockField()) {
+            return encodeV4(clockMillis - timestampMillis, record == null ? Bytes.EMPTY : record.encode(), frames);
+        }
+        List<Bytes> allFrames = new ArrayList<>(frames);
+        if (record != null) {
+            allFrames.add(0, record.encode());
+        }
+        int framedBytes = sumFramedBytes(allFrames);
+        ByteWriter writer = new ByteWriter(FIELD_BYTES + framedBytes);
+        if (clockMillis != timestampMillis
+                && ClockFrames.hasSpaceForClock(allFrames.size(), framedBytes, committee.parameters())) {
+            ClockFrames.writeClock(writer, clockMillis);
+        }
+        return writeFrames(writer, allFrames);
+    }
+
+    /** A payload with only envelopes, in the first one's format. */
     public static Bytes encode(List<Envelope> envelopes) {
-        ByteWriter writer = new ByteWriter(
-                envelopes.stream().mapToInt(UnitPayload::getFramedBytes).sum());
-        envelopes.forEach(envelope -> writer.writeBytes(envelope.getEncoded()));
-        return writer.toBytes();
+        return envelopes.isEmpty() ? Bytes.EMPTY : encode(envelopes.get(0).getFormat(), envelopes);
+    }
+
+    /** A payload with only envelopes. */
+    public static Bytes encode(WireFormat format, List<Envelope> envelopes) {
+        List<Bytes> frames = envelopes.stream().map(Envelope::getEncoded).toList();
+        return format == WireFormat.V1
+                ? writeFrames(new ByteWriter(sumFramedBytes(frames)), frames)
+                : encodeV4(0, Bytes.EMPTY, frames);
+    }
+
+    /** The frame that holds the root of a tree of nonces. It is no envelope, so blocks skip it. */
+    public static Bytes encodeNonceFrame(Digest root) {
+        return new ByteWriter()
+                .writeUnsignedByte(NONCE_PREFIX)
+                .writeDigest(root)
+                .toBytes();
     }
 
     /** How much of maxUnitBytes envelope uses. */
@@ -39,100 +76,66 @@ public final class UnitPayload {
         return Integer.BYTES + envelope.getEncoded().getLength();
     }
 
-    /** The creator's wall clock when it signed unit: the clock frame if there is one, and otherwise the timestamp. */
+    /** The creator's wall clock when it signed unit, whose payload must be valid. */
     public static long readClockMillis(Unit unit) {
         ByteReader reader = new ByteReader(unit.payload());
-        return reader.getRemainingBytes() >= CLOCK_FRAME_BYTES && reader.readInt() == Long.BYTES
-                ? reader.readLong()
-                : unit.getHeader().timestampMillis();
+        long timestampMillis = unit.getHeader().timestampMillis();
+        return WireFormat.readPrefix(reader) == WireFormat.V1
+                ? ClockFrames.readClockMillis(reader, timestampMillis)
+                : timestampMillis + readClockLeadMillis(reader);
     }
 
-    /** Returns the frame that claims to be the payload's control record, or null. The framing must be valid. */
+    /** Returns the bytes that claim to be the control record of payload, which must be valid, or null. */
     public static @Nullable Bytes findRecordFrame(Bytes payload) {
         ByteReader reader = new ByteReader(payload);
-        Bytes frame = payload.isEmpty() ? Bytes.EMPTY : reader.readBytes();
-        if (frame.getLength() == Long.BYTES && reader.getRemainingBytes() > 0) {
-            frame = reader.readBytes();
-        }
-        return ControlRecord.isRecordFrame(frame) ? frame : null;
+        return WireFormat.readPrefix(reader) == WireFormat.V1
+                ? ClockFrames.findRecordFrame(reader)
+                : readThroughRecord(reader);
     }
 
-    /** The payload of a unit that holds its creator's clock and one control record. */
-    public static Bytes encodeRecord(ControlRecord record, long clockMillis, ProtocolParameters parameters) {
-        return encodeOnlyFrame(record.encode(), clockMillis, parameters);
-    }
-
-    /** The payload of a unit that holds its creator's clock and the root of a tree of nonces. */
-    public static Bytes encodeNonceRoot(Digest root, long clockMillis, ProtocolParameters parameters) {
-        Bytes frame = new ByteWriter()
-                .writeUnsignedByte(NONCE_MARKER)
-                .writeDigest(root)
-                .toBytes();
-        return encodeOnlyFrame(frame, clockMillis, parameters);
-    }
-
-    private static Bytes encodeOnlyFrame(Bytes frame, long clockMillis, ProtocolParameters parameters) {
-        Bytes payload = new ByteWriter().writeBytes(frame).toBytes();
-        return hasSpaceForClock(1, payload.getLength(), parameters) ? prependClock(clockMillis, payload) : payload;
-    }
-
-    /** The clock frame counts towards both limits of a unit. */
-    public static boolean hasSpaceForClock(int envelopeCount, int payloadBytes, ProtocolParameters parameters) {
-        return envelopeCount < parameters.maxUnitEnvelopes()
-                && payloadBytes + CLOCK_FRAME_BYTES <= parameters.maxUnitBytes();
-    }
-
-    static Bytes prependClock(long clockMillis, Bytes payload) {
-        return new ByteWriter(CLOCK_FRAME_BYTES + payload.getLength())
-                .writeInt(Long.BYTES)
-                .writeLong(clockMillis)
-                .writeFixedBytes(payload)
-                .toBytes();
-    }
-
+    /** See {@link ParsedPayload#computeDigest}. */
     public static Digest computeDigest(Bytes payload) {
-        return Digest.compute(Domain.UNIT_PAYLOAD, payload);
+        return ParsedPayload.computeDigest(payload);
     }
 
-    /**
-     * Returns the well-formed envelopes within the size limits, as slices of payload, and skips the others.
-     *
-     * @throws MalformedException if the framing is broken or a per-unit limit is exceeded, which invalidates the unit
-     */
+    /** See {@link ParsedPayload#parse}. */
     public static List<Envelope> parseEnvelopes(Bytes payload, Committee committee) {
-        return parseEnvelopes(payload, committee.parameters(), committee.protocolVersion());
+        return ParsedPayload.parse(payload, committee).getEnvelopes();
     }
 
     /** For a caller that knows only the rules of the unit's epoch. */
     public static List<Envelope> parseEnvelopes(Bytes payload, ProtocolParameters parameters, int protocolVersion) {
-        MalformedException.checkRange("unitBytes", payload.getLength(), 0, parameters.maxUnitBytes());
-        ByteReader reader = new ByteReader(payload);
-        List<Envelope> envelopes = new ArrayList<>();
-        int instructionCount = 0;
-        for (int frameCount = 1; reader.getRemainingBytes() > 0; frameCount++) {
-            MalformedException.checkRange("unitEnvelopes", frameCount, 0, parameters.maxUnitEnvelopes());
-            Envelope envelope = decodeOrSkip(reader.readBytes(), parameters, protocolVersion);
-            if (envelope != null) {
-                envelopes.add(envelope);
-                instructionCount += envelope.getPayloads().size();
-                MalformedException.checkRange(
-                        "unitInstructions", instructionCount, 0, parameters.maxUnitInstructions());
-            }
-        }
-        return envelopes;
+        return ParsedPayload.parse(payload, parameters, protocolVersion).getEnvelopes();
     }
 
-    private static @Nullable Envelope decodeOrSkip(Bytes frame, ProtocolParameters parameters, int protocolVersion) {
-        // An exception for each of thousands of tiny frames would occupy an event loop.
-        if (frame.getLength() < Envelope.getOverheadBytes(WireFormat.V1)) {
-            return null;
+    /** Reads the fields between the prefix and the frames, and returns the record, or null. */
+    static @Nullable Bytes readThroughRecord(ByteReader reader) {
+        readClockLeadMillis(reader);
+        Bytes record = reader.readBytes();
+        return record.isEmpty() ? null : record;
+    }
+
+    private static long readClockLeadMillis(ByteReader reader) {
+        return reader.readCounter("clockLeadMillis");
+    }
+
+    private static Bytes encodeV4(long clockLeadMillis, Bytes record, List<Bytes> frames) {
+        if (clockLeadMillis == 0 && record.isEmpty() && frames.isEmpty()) {
+            return Bytes.EMPTY;
         }
-        try {
-            Envelope envelope = Envelope.decode(frame);
-            envelope.checkLimits(parameters, protocolVersion);
-            return envelope;
-        } catch (MalformedException exception) {
-            return null;
-        }
+        ByteWriter writer = new ByteWriter(FIELD_BYTES + record.getLength() + sumFramedBytes(frames));
+        return writeFrames(
+                WireFormat.V4.writePrefix(writer).writeLong(clockLeadMillis).writeBytes(record), frames);
+    }
+
+    private static int sumFramedBytes(List<Bytes> frames) {
+        return frames.stream()
+                .mapToInt(frame -> Integer.BYTES + frame.getLength())
+                .sum();
+    }
+
+    private static Bytes writeFrames(ByteWriter writer, List<Bytes> frames) {
+        frames.forEach(writer::writeBytes);
+        return writer.toBytes();
     }
 }

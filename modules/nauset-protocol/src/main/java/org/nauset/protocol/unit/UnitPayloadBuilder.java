@@ -46,7 +46,7 @@ public final class UnitPayloadBuilder {
         int addedBytes = runIndex < runs.size() ? contentBytes : UnitPayload.getFramedBytes(envelope);
         boolean displacesClock = isClockSpaceReserved
                 && !runs.isEmpty()
-                && !UnitPayload.hasSpaceForClock(
+                && !ClockFrames.hasSpaceForClock(
                         Math.max(runs.size(), runIndex + 1), unitBytes + addedBytes, parameters);
         if (displacesClock
                 || runIndex >= parameters.maxUnitEnvelopes()
@@ -73,16 +73,11 @@ public final class UnitPayloadBuilder {
         return runs.size();
     }
 
-    public Bytes encodePayload() {
-        return UnitPayload.encode(
-                runs.stream().map(run -> Envelope.mergeEnvelopes(run.parts)).toList());
-    }
-
-    /** Adds a clock frame, unless the envelopes leave no space for it. */
-    public Bytes encodePayloadWithClock(long clockMillis) {
-        return UnitPayload.hasSpaceForClock(runs.size(), unitBytes, parameters)
-                ? UnitPayload.prependClock(clockMillis, encodePayload())
-                : encodePayload();
+    /** The frames of the merged envelopes. */
+    public List<Bytes> encodeFrames() {
+        return runs.stream()
+                .map(run -> Envelope.mergeEnvelopes(run.parts).getEncoded())
+                .toList();
     }
 
     /** For each added envelope, the index of the payload's envelope that holds it. */

@@ -13,6 +13,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
 
@@ -22,6 +23,12 @@ class EnvelopeChainTest {
     private final SigningKey key = Ed25519Keys.createSigningKey(new byte[Ed25519Keys.SEED_SIZE_BYTES]);
     private final VerifyingKey publicKey = Ed25519Keys.decodeVerifyingKey(key.getPublicKey());
     private final Envelope first = signEnvelope(7, "", "");
+    private final Envelope firstV1 = Envelope.createUnsigned(
+                    new EnvelopeHeader(WireFormat.V1, EntryKind.INSTRUCTION, true, Digest.ZERO),
+                    7,
+                    parsePayloads("", ""),
+                    List.of())
+            .copyWithSignature(context, key);
     private final Envelope second = first.signContinuation(context, key, parsePayloads("aabb", "cc"));
     private final Envelope third = second.signContinuation(context, key, parsePayloads("dd"));
 
@@ -30,8 +37,12 @@ class EnvelopeChainTest {
         // Empty payloads make a changed kind decode as a cancellation.
         Envelope merged =
                 Envelope.mergeEnvelopes(List.of(first, first.signContinuation(context, key, parsePayloads(""))));
-        for (Envelope envelope :
-                List.of(merged, signWithDeadline(first, 99), Envelope.mergeEnvelopes(List.of(first, second, third)))) {
+        for (Envelope envelope : List.of(
+                merged,
+                firstV1,
+                signWithDeadline(firstV1, 99),
+                signWithDeadline(first, 99),
+                Envelope.mergeEnvelopes(List.of(first, second, third)))) {
             assertThat(isValid(envelope.getEncoded())).isTrue();
             for (int bitIndex = 0; bitIndex < Byte.SIZE * envelope.getEncoded().getLength(); bitIndex++) {
                 byte[] changed = envelope.getEncoded().toByteArray();
@@ -66,10 +77,20 @@ class EnvelopeChainTest {
     }
 
     @Test
-    void mergesDeadlinesOnlyWithDeadlines() {
-        Envelope earlier = signWithDeadline(first, 5);
+    void mergesPayloadsWithAndWithoutDeadlines() {
+        Envelope later = signWithDeadline(first, 5);
+        assertThat(later.isContinuationOf(first)).isTrue();
+        Envelope merged = Envelope.mergeEnvelopes(List.of(first, later));
+        assertThat(isValid(merged.getEncoded())).isTrue();
+        assertThat(List.of(merged.getDeadlineMillis(1), merged.getDeadlineMillis(2)))
+                .containsExactly(Envelope.NO_DEADLINE, 5L);
+    }
+
+    @Test
+    void firstFormatMergesDeadlinesOnlyWithDeadlines() {
+        Envelope earlier = signWithDeadline(firstV1, 5);
         Envelope later = signWithDeadline(earlier, 3);
-        assertThat(earlier.isContinuationOf(first)).isFalse();
+        assertThat(earlier.isContinuationOf(firstV1)).isFalse();
         assertThat(later.isContinuationOf(earlier)).isTrue();
         Envelope merged = Envelope.mergeEnvelopes(List.of(earlier, later));
         assertThat(isValid(merged.getEncoded())).isTrue();
@@ -79,8 +100,8 @@ class EnvelopeChainTest {
 
     @Test
     void aDeadlineCannotBeMovedIntoThePayload() {
-        Bytes signed = signWithDeadline(first, 5).getEncoded();
-        Bytes moved = first.signContinuation(context, key, parsePayloads("0000000000000005aa"))
+        Bytes signed = signWithDeadline(firstV1, 5).getEncoded();
+        Bytes moved = firstV1.signContinuation(context, key, parsePayloads("0000000000000005aa"))
                 .getEncoded();
         int signatureOffset = signed.getLength() - Envelope.SIGNATURE_BYTES;
         Bytes forged = new ByteWriter()
@@ -92,7 +113,7 @@ class EnvelopeChainTest {
 
     @Test
     void aUnitOfProtocolVersion1SkipsAnEnvelopeWithADeadline() {
-        Bytes payload = UnitPayload.encode(List.of(first, signWithDeadline(first, 5)));
+        Bytes payload = UnitPayload.encode(List.of(firstV1, signWithDeadline(firstV1, 5)));
         ProtocolParameters parameters = ProtocolParameters.createDefaults(4);
         assertThat(UnitPayload.parseEnvelopes(payload, parameters, 1)).hasSize(1);
         assertThat(UnitPayload.parseEnvelopes(payload, parameters, 2)).hasSize(2);

@@ -13,6 +13,7 @@ import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.version.ProtocolRules;
@@ -42,7 +43,7 @@ class EnvelopeValidityTest {
     @Test
     void emptyInstructionCannotBecomeACancellation() {
         Envelope instruction = signEnvelope(EntryKind.INSTRUCTION, 0, List.of(Bytes.EMPTY));
-        Envelope cancellation = Envelope.decode(SampleValues.flipBit(instruction.getEncoded(), 0));
+        Envelope cancellation = Envelope.decode(SampleValues.flipBit(instruction.getEncoded(), 1));
 
         assertThat(cancellation.getKind()).isEqualTo(EntryKind.CANCELLATION);
         assertThat(cancellation.verifySignature(SampleValues.CONTEXT, PUBLIC_KEY))
@@ -74,8 +75,11 @@ class EnvelopeValidityTest {
     @Test
     void cancellationTagNeedsProtocolVersion3() {
         ProtocolParameters parameters = SampleValues.GENESIS.parameters();
-        Envelope tagged =
-                signEnvelope(EntryKind.CANCELLATION, 0, List.of(Bytes.EMPTY, samples.createBytes(Envelope.TAG_BYTES)));
+        Envelope tagged = Envelope.createUnsigned(
+                new EnvelopeHeader(WireFormat.V1, EntryKind.CANCELLATION, false, Digest.ZERO),
+                0,
+                List.of(Bytes.EMPTY, samples.createBytes(Envelope.TAG_BYTES)),
+                List.of());
 
         tagged.checkLimits(parameters, ProtocolRules.TAG_VERSION);
         assertThatThrownBy(() -> tagged.checkLimits(parameters, ProtocolRules.DEADLINE_VERSION))
@@ -88,8 +92,10 @@ class EnvelopeValidityTest {
     void enforcesTheGenesisLimitsExactly() {
         ProtocolParameters parameters = SampleValues.GENESIS.parameters();
         Bytes maximal = samples.createBytes(parameters.maxPayloadBytes());
-        int remainingBytes =
-                parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES - 2 * Integer.BYTES - maximal.getLength();
+        int remainingBytes = parameters.maxEnvelopeBytes()
+                - Envelope.OVERHEAD_BYTES
+                - 2 * Envelope.computeFramingBytes(WireFormat.NEWEST, Attributes.NONE)
+                - maximal.getLength();
 
         signEnvelope(EntryKind.INSTRUCTION, 0, List.of(maximal, samples.createBytes(remainingBytes)))
                 .checkLimits(parameters, ProtocolRules.NEWEST_VERSION);

@@ -6,15 +6,16 @@ import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.encoding.SigningContext;
-import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** Units without parents, for tests outside consensus. */
 public final class SampleUnits {
     private SampleUnits() {}
 
     public static Unit createNonceUnit(Digest nonceRoot) {
-        Bytes payload = UnitPayload.encodeNonceRoot(nonceRoot, 0, ProtocolParameters.createDefaults(4));
+        Bytes payload = UnitPayload.encode(
+                SampleValues.GENESIS.createCommittee(), 0, 0, null, List.of(UnitPayload.encodeNonceFrame(nonceRoot)));
         UnitHeader header = new UnitHeader(
                 0,
                 1,

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.crypto.VerifyingKey;
-import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
@@ -33,8 +33,8 @@ class UnitPayloadBuilderTest {
         UnitPayloadBuilder builder =
                 fillUnit(List.of(first.get(0), second.get(0), first.get(1), first.get(3), second.get(1), first.get(4)));
 
-        List<Envelope> merged =
-                UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, ProtocolRules.NEWEST_VERSION);
+        List<Envelope> merged = UnitPayload.parseEnvelopes(
+                encodePayload(builder.encodeFrames()), PARAMETERS, ProtocolRules.NEWEST_VERSION);
 
         assertThat(builder.getEnvelopeIndexes()).containsExactly(0, 1, 0, 2, 1, 2);
         assertThat(merged).extracting(Envelope::getFirstSequence).containsExactly(0L, 0L, 3L);
@@ -63,7 +63,7 @@ class UnitPayloadBuilderTest {
         for (int index = 0; index < encoded.getLength(); index++) {
             byte[] changed = encoded.toByteArray();
             changed[index] ^= 1;
-            Bytes payload = new ByteWriter().writeBytes(Bytes.wrap(changed)).toBytes();
+            Bytes payload = encodePayload(List.of(Bytes.wrap(changed)));
             assertThat(UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION))
                     .as("index=%d", index)
                     .noneMatch(envelope -> envelope.verifySignature(CONTEXT, PUBLIC_KEY));
@@ -77,8 +77,8 @@ class UnitPayloadBuilderTest {
             List<Envelope> offered = signChain(1, payloadBytes == 20_000 ? 20 : 2100, payloadBytes);
             long addedCount = offered.stream().takeWhile(builder::addEnvelope).count();
 
-            List<Envelope> merged =
-                    UnitPayload.parseEnvelopes(builder.encodePayload(), PARAMETERS, ProtocolRules.NEWEST_VERSION);
+            List<Envelope> merged = UnitPayload.parseEnvelopes(
+                    encodePayload(builder.encodeFrames()), PARAMETERS, ProtocolRules.NEWEST_VERSION);
 
             assertThat(addedCount).isBetween(PARAMETERS.maxUnitBytes() / 20_200L, offered.size() - 1L);
             assertThat(merged.stream()
@@ -88,27 +88,8 @@ class UnitPayloadBuilderTest {
         }
     }
 
-    @Test
-    void clockFramePrecedesTheEnvelopesAndAddsNone() {
-        UnitPayloadBuilder builder = fillUnit(signChain(1, 2, 300));
-
-        Bytes payload = builder.encodePayloadWithClock(1234);
-
-        assertThat(payload.slice(0, 12))
-                .isEqualTo(new ByteWriter().writeInt(8).writeLong(1234).toBytes());
-        assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION)))
-                .isEqualTo(builder.encodePayload());
-    }
-
-    @Test
-    void fullUnitOmitsTheClockFrame() {
-        List<Envelope> envelopes = new ArrayList<>();
-        while (envelopes.size() < PARAMETERS.maxUnitEnvelopes()) {
-            envelopes.addAll(signChain(envelopes.size(), 1, 0));
-        }
-        UnitPayloadBuilder builder = fillUnit(envelopes);
-
-        assertThat(builder.encodePayloadWithClock(1234)).isEqualTo(builder.encodePayload());
+    private static Bytes encodePayload(List<Bytes> frames) {
+        return UnitPayload.encode(SampleValues.GENESIS.createCommittee(), 0, 0, null, frames);
     }
 
     private static UnitPayloadBuilder fillUnit(List<Envelope> envelopes) {

@@ -7,10 +7,10 @@ import com.google.common.collect.Lists;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
@@ -70,10 +70,9 @@ class UnitValidityTest {
         SampleValues samples = new SampleValues(seed);
         List<Envelope> envelopes = samples.createList(0, 5, samples::createEnvelope);
         Bytes payload = UnitPayload.encode(envelopes);
-        Bytes extended = new ByteWriter()
-                .writeBytes(samples.createBytes(50))
-                .writeFixedBytes(payload)
-                .toBytes();
+        Bytes extended = encodePayload(Stream.concat(
+                        Stream.of(samples.createBytes(50)), envelopes.stream().map(Envelope::getEncoded))
+                .toList());
 
         assertThat(UnitPayload.encode(UnitPayload.parseEnvelopes(payload, PARAMETERS, ProtocolRules.NEWEST_VERSION)))
                 .isEqualTo(payload);
@@ -99,9 +98,16 @@ class UnitValidityTest {
                         ProtocolRules.NEWEST_VERSION))
                 .hasSize(maxEnvelopeCount);
         assertInvalid(UnitPayload.encode(Collections.nCopies(maxEnvelopeCount + 1, maximal)), "unitInstructions=");
-        assertInvalid(Bytes.wrap(new byte[Integer.BYTES * (PARAMETERS.maxUnitEnvelopes() + 1)]), "unitEnvelopes=");
-        assertInvalid(Bytes.wrap(new byte[PARAMETERS.maxUnitBytes() + 1]), "unitBytes=");
+        assertInvalid(
+                encodePayload(Collections.nCopies(PARAMETERS.maxUnitEnvelopes() + 1, Bytes.EMPTY)), "unitEnvelopes=");
+        assertInvalid(
+                encodePayload(List.of(Bytes.wrap(new byte[PARAMETERS.maxUnitBytes() - Integer.BYTES + 1]))),
+                "unitBytes=");
         assertInvalid(Bytes.parseHex("0000000200"), "fieldBytes=2");
+    }
+
+    private static Bytes encodePayload(List<Bytes> frames) {
+        return UnitPayload.encode(SampleValues.GENESIS.createCommittee(), 0, 0, null, frames);
     }
 
     private static UnitHeader createHeader(

@@ -17,6 +17,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.unit.ClockFrames;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
@@ -93,9 +94,10 @@ public final class BlockTimeChecker {
         boolean isClockCorrect = skewEndMicros < 0
                 || (previous != null
                         && convertToMillis(skewEndMicros) < previous.getValue().sentMillis());
-        // One envelope may leave no space for the clock frame.
-        boolean isClockKnown = envelopes.size() != 1
-                || UnitPayload.hasSpaceForClock(1, unit.payload().getLength(), committee.parameters());
+        // In protocol version 3, one envelope may leave no space for the clock frame.
+        boolean isClockKnown = committee.getRules().hasUnitClockField()
+                || envelopes.size() != 1
+                || ClockFrames.hasSpaceForClock(1, unit.payload().getLength(), committee.parameters());
         boolean isAccurate = isClockCorrect && isClockKnown && header.timestampMillis() == clockMillis;
         sentUnits.get(creator).put(header.round(), new SentUnit(getTrueMillis(), isAccurate));
         if (isClockCorrect && !envelopes.isEmpty()) {

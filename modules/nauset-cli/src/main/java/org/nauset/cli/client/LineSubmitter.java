@@ -23,6 +23,7 @@ import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.internal.query.GatewayClaim;
 import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -155,12 +156,12 @@ final class LineSubmitter {
 
     /** Returns false, and stops submitting, if the entry may be another process's equal payload. */
     private boolean confirmOwnership(Outcome outcome) throws InterruptedException {
-        long ordinal = outcome.receipt().leaf().ordinal();
-        if (!claim.isOwned(ordinal)) {
+        EntryLeaf leaf = outcome.receipt().leaf();
+        if (!claim.isOwned(leaf)) {
             flushOutput();
         }
         try {
-            claim.confirmOwnership(ordinal, timeout);
+            claim.confirmOwnership(leaf, timeout);
             return true;
         } catch (ClientException e) {
             stopSubmitting(CommandRunner.describeFailure(e));
@@ -244,7 +245,7 @@ final class LineSubmitter {
 
     private void recordOutcome(Outcome outcome) {
         if (outcome.status() == Outcome.Status.FINAL) {
-            claim.recordFinalEntry(outcome.receipt().leaf().ordinal());
+            claim.recordFinalEntry(outcome.receipt().leaf());
         }
     }
 
@@ -271,7 +272,7 @@ final class LineSubmitter {
             CommandRunner.printError(
                     "nauset",
                     report.formatFailure(
-                            outcome -> claim.isOwned(outcome.receipt().leaf().ordinal())));
+                            outcome -> claim.isOwned(outcome.receipt().leaf())));
         }
         isReported = true;
         return report.hasFailed();

@@ -80,7 +80,7 @@ public final class SubmitCommand implements Callable<Integer> {
     }
 
     private void recordReceipt(Receipt receipt) {
-        if (!receipt.leaf().kind().isRegistration()) {
+        if (receipt.leaf().kind().usesGatewaySequence()) {
             highestFinalSequence.accumulateAndGet(receipt.leaf().sequence(), Math::max);
         }
     }

@@ -12,6 +12,8 @@ import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /** Packs instructions into unsigned envelopes, each of which continues the one before. Only the event loop uses it. */
@@ -31,28 +33,50 @@ final class EnvelopeBatcher {
 
     private final Digest gatewayId;
     private final GatewaySettings settings;
-    private final int maxBatchBytes;
     private final List<PendingInstruction> batch = new ArrayList<>();
+    private ProtocolParameters parameters;
+    private WireFormat format;
+    private SessionId sessionId = SessionId.NONE;
     private int batchBytes;
     private List<PendingEnvelope> created = new ArrayList<>();
     private @Nullable Envelope lastCreated;
 
-    EnvelopeBatcher(Digest gatewayId, GatewaySettings settings, ProtocolParameters parameters) {
+    EnvelopeBatcher(Digest gatewayId, GatewaySettings settings, Committee committee) {
         this.gatewayId = gatewayId;
         this.settings = settings;
-        maxBatchBytes = parameters.maxEnvelopeBytes() - Envelope.OVERHEAD_BYTES;
+        parameters = committee.parameters();
+        format = WireFormat.forRules(committee.getRules());
+    }
+
+    WireFormat getFormat() {
+        return format;
+    }
+
+    /** Applies to what is added afterwards. */
+    void setFormat(WireFormat nextFormat, SessionId nextSessionId) {
+        closeBatch();
+        format = nextFormat;
+        sessionId = nextSessionId;
+    }
+
+    void setParameters(ProtocolParameters parameters) {
+        this.parameters = parameters;
+    }
+
+    /** True for a payload that was accepted before an activation, and exceeds max_envelope_bytes with the larger framing. */
+    boolean fitsOnlyEarlierFormat(PendingInstruction instruction) {
+        int payloadBytes = instruction.getPayloadBytes();
+        return sessionId.isNone()
+                && payloadBytes > Envelope.computeMaxPayloadBytes(parameters, format, instruction.attributes)
+                && payloadBytes <= Envelope.computeMaxPayloadBytes(parameters, WireFormat.V1, instruction.attributes);
     }
 
     void addInstruction(PendingInstruction instruction) {
         if (instruction.envelope != null || batch.contains(instruction)) {
             return;
         }
-        int sizeBytes = (instruction.hasDeadline() ? Long.BYTES : 0) + Integer.BYTES + instruction.getPayloadBytes();
-        if (!batch.isEmpty()
-                && (batch.size() == settings.maxEnvelopeInstructions()
-                        || batchBytes + sizeBytes > maxBatchBytes
-                        || batch.get(0).hasDeadline() != instruction.hasDeadline()
-                        || batch.get(0).sequence + batch.size() != instruction.sequence)) {
+        int sizeBytes = Envelope.computeFramingBytes(format, instruction.attributes) + instruction.getPayloadBytes();
+        if (!batch.isEmpty() && !canExtendBatch(instruction, sizeBytes)) {
             closeBatch();
         }
         batch.add(instruction);
@@ -75,7 +99,15 @@ final class EnvelopeBatcher {
             releaseHandler.accept(previous);
         }
         instruction.envelope = createEnvelope(
-                EntryKind.CANCELLATION, false, instruction.sequence, List.of(instruction.cancellationTag), List.of());
+                new EnvelopeHeader(format, EntryKind.CANCELLATION, false, gatewayId, sessionId),
+                instruction.sequence,
+                List.of(instruction.cancellationTag),
+                List.of(Attributes.NONE.withRequestDigest(instruction.attributes.getRequestDigest())));
+    }
+
+    PendingEnvelope addOpenSession(SessionId currentId, long nonce) {
+        closeBatch();
+        return addEnvelope(Envelope.createOpenSession(gatewayId, currentId, nonce));
     }
 
     /** Returns the envelopes of everything added since the previous call. */
@@ -86,36 +118,47 @@ final class EnvelopeBatcher {
         return taken;
     }
 
+    private boolean canExtendBatch(PendingInstruction instruction, int sizeBytes) {
+        PendingInstruction first = batch.get(0);
+        return batch.size() < settings.maxEnvelopeInstructions()
+                && Envelope.getOverheadBytes(format) + batchBytes + sizeBytes <= parameters.maxEnvelopeBytes()
+                && (format != WireFormat.V1 || first.attributes.hasDeadline() == instruction.attributes.hasDeadline())
+                && first.sequence + batch.size() == instruction.sequence;
+    }
+
     private void closeBatch() {
         if (batch.isEmpty()) {
             return;
         }
         List<Bytes> payloads = new ArrayList<>(batch.size());
-        batch.forEach(instruction -> payloads.add(Objects.requireNonNull(instruction.payload)));
-        List<Attributes> deadlines = batch.get(0).hasDeadline()
-                ? batch.stream()
-                        .map(instruction -> Attributes.NONE.withDeadlineMillis(instruction.deadlineMillis))
-                        .toList()
-                : List.of();
-        PendingEnvelope envelope =
-                createEnvelope(EntryKind.INSTRUCTION, settings.isOrdered(), batch.get(0).sequence, payloads, deadlines);
+        List<Attributes> attributes = new ArrayList<>(batch.size());
+        for (PendingInstruction instruction : batch) {
+            payloads.add(Objects.requireNonNull(instruction.payload));
+            attributes.add(instruction.attributes);
+        }
+        PendingEnvelope envelope = createEnvelope(
+                new EnvelopeHeader(format, EntryKind.INSTRUCTION, settings.isOrdered(), gatewayId, sessionId),
+                batch.get(0).sequence,
+                payloads,
+                attributes);
         batch.forEach(instruction -> instruction.envelope = envelope);
         batch.clear();
         batchBytes = 0;
     }
 
     private PendingEnvelope createEnvelope(
-            EntryKind kind, boolean isOrdered, long firstSequence, List<Bytes> payloads, List<Attributes> deadlines) {
+            EnvelopeHeader header, long firstSequence, List<Bytes> payloads, List<Attributes> attributes) {
         Envelope previous = lastCreated;
         // A continuation lets the validator merge the two envelopes under one signature.
-        lastCreated = previous != null && previous.getKind() == kind && previous.getEndSequence() == firstSequence
-                ? previous.createUnsignedContinuation(payloads, deadlines)
-                : Envelope.createUnsigned(
-                        new EnvelopeHeader(WireFormat.NEWEST, kind, isOrdered, gatewayId),
-                        firstSequence,
-                        payloads,
-                        deadlines);
-        PendingEnvelope envelope = new PendingEnvelope(lastCreated);
+        return addEnvelope(
+                previous != null && previous.getHeader().equals(header) && previous.getEndSequence() == firstSequence
+                        ? previous.createUnsignedContinuation(payloads, attributes)
+                        : Envelope.createUnsigned(header, firstSequence, payloads, attributes));
+    }
+
+    private PendingEnvelope addEnvelope(Envelope unsignedEnvelope) {
+        lastCreated = unsignedEnvelope;
+        PendingEnvelope envelope = new PendingEnvelope(unsignedEnvelope);
         created.add(envelope);
         return envelope;
     }

@@ -23,6 +23,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -34,6 +35,10 @@ import org.nauset.protocol.grpc.ErrorCode;
  * <p>A submit method that throws has signed nothing, so that instruction will never become final. Payloads are copied.
  */
 public final class Gateway implements AutoCloseable {
+    /** Has the size of the request digest that an assigned number gets when it is signed. */
+    private static final Attributes DIGEST_PLACEHOLDER =
+            Attributes.NONE.withRequestDigest(Bytes.wrap(new byte[Attributes.PLAIN_REQUEST_DIGEST_BYTES]));
+
     private final InstructionTable table;
     private final GatewayDriver driver;
     private final GatewayPorts ports;
@@ -56,9 +61,7 @@ public final class Gateway implements AutoCloseable {
             GatewaySettings settings,
             GatewayStart start,
             Consumer<Receipt> receiptListener) {
-        credentials.checkRole(CallerRole.GATEWAY);
-        GatewayStart.checkBelow("memberIndex", credentials.getCaller().memberIndex(), Member.MAX_MEMBER_COUNT);
-        return open(new NetworkGatewayPorts(context, credentials), settings, start, receiptListener);
+        return open(createPorts(context, credentials), settings, start, receiptListener);
     }
 
     /** Runs a gateway in a simulation. Like the internal packages, this method may change in any release. */
@@ -69,8 +72,8 @@ public final class Gateway implements AutoCloseable {
         GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
         Gateway gateway = new Gateway(ports, table, driver);
         start.resentPayloads()
-                .forEach((sequence, payload) ->
-                        gateway.checkPayload(payload, start.resentDeadlines().get(sequence)));
+                .forEach((sequence, payload) -> gateway.checkPayload(
+                        payload, createAttributes(start.resentDeadlines().get(sequence))));
         Set<Long> openSequences = new TreeSet<>(start.resentPayloads().keySet());
         openSequences.addAll(start.cancelledSequences());
         // The table is complete before the receipt stream starts, or a receipt could miss its instruction.
@@ -78,7 +81,7 @@ public final class Gateway implements AutoCloseable {
                 .map(sequence -> table.addInstruction(new PendingInstruction(
                         sequence,
                         start.resentPayloads().get(sequence),
-                        convertDeadline(start.resentDeadlines().get(sequence)),
+                        createAttributes(start.resentDeadlines().get(sequence)),
                         true,
                         false)))
                 .toList();
@@ -91,9 +94,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     /**
-     * Submits payload under the next sequence number. The first such instruction waits until a validator has proved a new
-     * block, so that an earlier entry with an equal payload gives CONFLICT. If a receipt of an earlier process has raised the next
-     * number, the call also cancels the unused numbers in between.
+     * Submits payload under the next sequence number. Another process's entry with that number gives CONFLICT, even if its payload is equal.
+     * If a receipt of an earlier process has raised the next number, the call also cancels the unused numbers in between.
      *
      * @throws ClientException OVERLOADED at the in-flight limit, MALFORMED if the payload is too large, REVOKED, or
      *     UNAVAILABLE if the gateway is closed
@@ -104,7 +106,7 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Like {@link #submit(Bytes)}, but the instruction is never final in a block with a time after deadline; its outcome is
-     * then EXPIRED. A FINAL receipt can still arrive later. Validators refuse it until protocol version 2 is active.
+     * then EXPIRED. A FINAL receipt can still arrive later.
      *
      * @param deadline null for none. A resent sequence number must keep its deadline.
      */
@@ -122,8 +124,9 @@ public final class Gateway implements AutoCloseable {
 
     /** Combines {@link #submit(Bytes, Instant)} and {@link #submit(Bytes, LongConsumer)}. */
     public Submission submit(Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
-        checkPayload(payload, deadline);
-        PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload), convertDeadline(deadline));
+        Attributes attributes = createAttributes(deadline);
+        checkPayload(payload, DIGEST_PLACEHOLDER.withDeadlineMillis(attributes.getDeadlineMillis()));
+        PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload), attributes);
         table.cancelSkippedSequences().forEach(skipped -> driver.addRequest(skipped, true));
         boolean isRecorded = false;
         try {
@@ -148,9 +151,9 @@ public final class Gateway implements AutoCloseable {
     /** Combines {@link #submit(long, Bytes)} and {@link #submit(Bytes, Instant)}. */
     public Submission submit(long sequence, Bytes payload, @Nullable Instant deadline) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
-        checkPayload(payload, deadline);
-        PendingInstruction instruction =
-                table.addSupplied(sequence, GatewayStart.copyPayload(payload), convertDeadline(deadline));
+        Attributes attributes = createAttributes(deadline);
+        checkPayload(payload, attributes);
+        PendingInstruction instruction = table.addSupplied(sequence, GatewayStart.copyPayload(payload), attributes);
         driver.addRequest(instruction, false);
         return instruction.toSubmission();
     }
@@ -163,7 +166,7 @@ public final class Gateway implements AutoCloseable {
     /**
      * Like {@link #cancel(long)}, and the cancellation has tag as its payload, so that a later process can recognize the receipt.
      *
-     * @param tag empty, or 32 bytes, which validators refuse until protocol version 3 is active
+     * @param tag empty, or 32 bytes
      */
     public Submission cancel(long sequence, Bytes tag) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
@@ -200,7 +203,7 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Explains a delay: the newest refusal since the last receipt, or else the newest connection failure, which is one validator's
-     * claim; or else that no validator has proved a new block. Null if there is none of these.
+     * claim; or else, in protocol version 3, that no validator has proved a new block. Null if there is none of these.
      */
     public @Nullable ClientException getLastError() {
         return driver.getLastError();
@@ -213,23 +216,28 @@ public final class Gateway implements AutoCloseable {
                 ErrorCode.UNAVAILABLE, "the gateway is closed; instructions already submitted may still become final"));
     }
 
-    private static long convertDeadline(@Nullable Instant deadline) {
+    static GatewayPorts createPorts(ClientContext context, Credentials credentials) {
+        credentials.checkRole(CallerRole.GATEWAY);
+        GatewayStart.checkBelow("memberIndex", credentials.getCaller().memberIndex(), Member.MAX_MEMBER_COUNT);
+        return new NetworkGatewayPorts(context, credentials);
+    }
+
+    private static Attributes createAttributes(@Nullable Instant deadline) {
         if (deadline == null) {
-            return Envelope.NO_DEADLINE;
+            return Attributes.NONE;
         }
         Instant latest = Instant.ofEpochMilli(ByteReader.MAX_COUNTER);
         if (deadline.isBefore(Instant.EPOCH) || deadline.isAfter(latest)) {
             throw new IllegalArgumentException(
                     "deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + latest);
         }
-        return deadline.toEpochMilli();
+        return Attributes.NONE.withDeadlineMillis(deadline.toEpochMilli());
     }
 
-    private void checkPayload(Bytes payload, @Nullable Instant deadline) {
+    private void checkPayload(Bytes payload, Attributes attributes) {
+        Committee committee = ports.getCommittee();
         int maxPayloadBytes = Envelope.computeMaxPayloadBytes(
-                ports.getCommittee().parameters(),
-                WireFormat.forRules(ports.getCommittee().getRules()),
-                deadline == null ? Attributes.NONE : Attributes.NONE.withDeadlineMillis(0));
+                committee.parameters(), WireFormat.forRules(committee.getRules()), attributes);
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

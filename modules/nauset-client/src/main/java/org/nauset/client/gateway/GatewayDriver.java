@@ -1,27 +1,23 @@
 package org.nauset.client.gateway;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.EnvelopeBatcher.PendingEnvelope;
 import org.nauset.client.internal.routing.GatewayPorts;
-import org.nauset.client.internal.routing.Router;
-import org.nauset.client.internal.routing.RouterStatistics;
-import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.envelope.SessionStart;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.slf4j.Logger;
@@ -30,50 +26,42 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one gateway on its ports: turns instructions into envelopes for the router, and receipts into outcomes.
  *
- * <p>No payload under a number that the gateway assigns is signed before the router's history check has ended. After the revocation's
- * receipt, only the lookups go on, for the instructions that may be final below the receipt stream's start.
+ * <p>An entry under a number that the gateway has assigned is its own only if it has the instruction's random request digest. Protocol
+ * version 3 has no request digests, so there no such payload is signed before the router's history check has ended. After the
+ * revocation's receipt, only the lookups go on, for the instructions that may be final below the receipt stream's start.
  */
-final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
+final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookups.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayDriver.class);
-    /** A busy gateway sends at most one request in this time, which is small against a round of 50 ms. */
-    private static final long MIN_FLUSH_INTERVAL_MILLIS = 4;
 
-    private static final long BATCHING_FLUSH_INTERVAL_MILLIS = 10;
+    /** The interval of steps while an activation may be all that the gateway waits for. */
+    private static final long ACTIVATION_CHECK_MILLIS = 50;
 
     /** The interval of steps while the gateway is limited or an envelope is this old. */
     private static final long REVIEW_INTERVAL_MILLIS = 2000;
 
     private static final long STALL_REPORT_MILLIS = 10_000;
 
-    private final GatewayPorts ports;
-    private final Digest gatewayId;
-    private final long minFlushIntervalMillis;
     private final InstructionTable table;
     private final long startMillis;
     private final long firstOrdinal;
     private final long firstSequence;
     /** Where the receipt stream starts. */
-    private final long streamOrdinal;
+    private long streamOrdinal;
 
     private final Consumer<Receipt> receiptListener;
-    private final Router router;
-    private final EnvelopeBatcher batcher;
+    private final int enrolmentCount;
 
     /** Null for an unordered gateway. */
     private final @Nullable RequestSorter sorter;
 
     private final ReceiptLookups lookups;
     private final InFlightLimit inFlightLimit;
-    private final ErrorTally errors;
+
     private final CompletableFuture<Void> connectionFuture = new CompletableFuture<>();
     private final CompletableFuture<ClientException> terminationFuture = new CompletableFuture<>();
-    private final AtomicBoolean isClosed = new AtomicBoolean();
+
     /** Bounded by the in-flight limit. Guarded by this; non-empty only while a flush is scheduled. */
     private List<Request> requests = new ArrayList<>();
-
-    private volatile Runnable shutdownHandlerRemoval = () -> {};
-    private volatile long nextFlushMillis;
-    private volatile RouterStatistics routerStatistics;
 
     /** The result of the history check, or -1. */
     private long historyEndHeight = -1;
@@ -100,7 +88,6 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     private boolean isSampling;
 
     private @Nullable Receipt revocation;
-    private long timerMillis = Long.MAX_VALUE;
     private long reviewMillis;
     private long stallReportMillis;
 
@@ -110,33 +97,19 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             InstructionTable table,
             GatewayStart start,
             Consumer<Receipt> receiptListener) {
-        this.ports = ports;
+        super(ports, settings, Math.min(start.nextOrdinal(), start.nextSequence() + countEnrolments(ports)));
         this.table = table;
         this.receiptListener = receiptListener;
-        gatewayId = ports.getIdentity().computeId();
-        minFlushIntervalMillis =
-                settings.maxEnvelopeInstructions() > 1 ? BATCHING_FLUSH_INTERVAL_MILLIS : MIN_FLUSH_INTERVAL_MILLIS;
+        enrolmentCount = countEnrolments(ports);
+        streamOrdinal = router.getNextOrdinal();
         firstOrdinal = start.nextOrdinal();
         firstSequence = start.nextSequence();
         startMillis = ports.getMillis();
-        nextFlushMillis = startMillis;
         reviewMillis = startMillis;
         stallReportMillis = startMillis;
-        batcher = new EnvelopeBatcher(gatewayId, settings, ports.getCommittee().parameters());
         inFlightLimit = new InFlightLimit(ports.getCommittee().parameters(), startMillis);
         sorter = settings.isOrdered() ? new RequestSorter(firstSequence) : null;
         lookups = new ReceiptLookups(ports, this);
-        // Each ordinal but the enrolment's uses a sequence number, so a higher start would skip future receipts.
-        streamOrdinal = firstOrdinal <= firstSequence ? firstOrdinal : firstSequence + countEnrolments();
-        router = new Router(ports, settings.isOrdered(), streamOrdinal, this);
-        errors = new ErrorTally(ports::getCommittee, ports::getMillis);
-        routerStatistics = router.createStatistics();
-    }
-
-    void start() {
-        shutdownHandlerRemoval = ports.addShutdownHandler(this::handleShutdown);
-        scheduleTask(0, this::handleEvent);
-        scheduleTask(Router.EPOCH_POLL_INTERVAL_MILLIS, this::pollEpoch);
     }
 
     /** Thread-safe. */
@@ -147,23 +120,25 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
                 return;
             }
         }
-        scheduleTask(nextFlushMillis - ports.getMillis(), this::flushRequests);
+        scheduleFlush();
     }
 
-    /** Thread-safe. */
-    void close(ClientException reason) {
-        if (isClosed.getAndSet(true)) {
-            return;
-        }
+    @Override
+    void handleClose(ClientException reason) {
         table.close(reason).forEach(instruction -> instruction.outcome.completeExceptionally(reason));
         table.signalCapacity();
         connectionFuture.completeExceptionally(reason);
         terminationFuture.complete(reason);
-        shutdownHandlerRemoval.run();
-        scheduleTask(0, () -> {
-            router.close();
-            lookups.close();
-        });
+    }
+
+    @Override
+    void closeQueries() {
+        lookups.close();
+    }
+
+    @Override
+    boolean isResumed(Envelope envelope) {
+        return envelope.getFirstSequence() < firstSequence;
     }
 
     CompletableFuture<ClientException> getTerminationFuture() {
@@ -174,17 +149,6 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         return connectionFuture;
     }
 
-    /** Thread-safe. */
-    RouterStatistics getRouterStatistics() {
-        return routerStatistics;
-    }
-
-    /** Thread-safe. */
-    @Nullable
-    ClientException getLastError() {
-        return routerStatistics.lastError();
-    }
-
     @Override
     public void handleConnected() {
         connectionFuture.complete(null);
@@ -192,7 +156,10 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     @Override
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
-        errors.recordAuthentication(validatorIndex);
+        super.handleStatus(validatorIndex, status);
+        if (status != null) {
+            raiseStreamOrdinal(status.getSessionNumber());
+        }
         boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
                 Math.max(Math.max(0, hintedOpenSequence), status == null ? 0 : status.getLowestOpenSequence());
@@ -204,15 +171,19 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public void handleReceipt(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
-        errors.clear();
-        if (isClosed.get()) {
+        super.handleReceipt(receipt);
+        if (isClosed()) {
             return;
         }
         // Removed first, so that a close on another thread cannot fail an outcome whose receipt the listener has.
         PendingInstruction instruction =
-                leaf.kind().isRegistration() ? null : removeInstruction(leaf.sequence(), receipt);
-        if (sorter != null && instruction == null && !leaf.kind().isRegistration()) {
+                leaf.kind().usesGatewaySequence() ? removeInstruction(leaf.sequence(), receipt) : null;
+        if (sorter != null && instruction == null && leaf.kind().usesGatewaySequence()) {
             sorter.recordSequence(leaf.sequence());
+        }
+        SessionStart sessionStart = leaf.attributes().getSessionStart();
+        if (sessionStart != null) {
+            table.closeSequencesBelow(sessionStart.firstSequence());
         }
         ClientException failure = leaf.ordinal() >= firstOrdinal ? callListener(receipt) : null;
         if (instruction != null && failure != null) {
@@ -221,43 +192,18 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             completeInstruction(instruction, receipt);
         } else if (leaf.kind() == EntryKind.REVOCATION && failure == null) {
             handleRevocation(receipt);
-        }
-    }
-
-    @Override
-    public void handleLinkFailure(int validatorIndex, ClientException error) {
-        // Once the genesis file and the key have worked, the cause is on the network path and may pass. The router
-        // decides PRUNED.
-        boolean isTransient = error.getCode() == ErrorCode.PRUNED
-                || (error.getCode() == ErrorCode.BAD_SIGNATURE && hintedOpenSequence >= 0);
-        errors.addError(
-                validatorIndex, isTransient ? new ClientException(ErrorCode.UNAVAILABLE, error.toString()) : error);
-        ClientException conclusive = errors.findConclusiveError();
-        if (conclusive != null) {
-            close(conclusive);
+        } else if (sessionStart != null && failure == null) {
+            handleSessionStart(sessionStart.firstSequence());
         }
     }
 
     @Override
     public void handlePrunedOrdinal(ClientException error) {
-        if (router.getNextOrdinal() < countEnrolments()) {
+        if (router.getNextOrdinal() < enrolmentCount) {
             // The first receipt is the enrolment's, on which no outcome depends.
-            router.skipOrdinal();
+            router.restartReceipts(enrolmentCount);
         } else {
             close(error);
-        }
-    }
-
-    /** Does everything that is due, and schedules the next timer. */
-    @Override
-    public void handleEvent() {
-        if (isClosed.get()) {
-            return;
-        }
-        try {
-            runStep();
-        } catch (Throwable exception) { // A SigningKey in another language may throw a checked exception.
-            closeAfterFailure("signing or sending failed", exception);
         }
     }
 
@@ -296,8 +242,8 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     public void handlePrunedReceipt(long sequence, ClientException error) {
         PendingInstruction instruction = removeInstruction(sequence, null);
         if (instruction != null) {
-            instruction.outcome.completeExceptionally(error.withMessagePrefix(
-                    "sequence=" + sequence + " was used earlier, and no validator supplies its receipt: "));
+            instruction.outcome.completeExceptionally(error.withMessagePrefix("sequence=" + sequence
+                    + " was used earlier or freed by a session, and no validator supplies its receipt: "));
             extendLookups(instruction);
         }
     }
@@ -305,14 +251,20 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
     @Override
     public void handleUnusedSequence(long sequence) {
         PendingInstruction instruction = removeInstruction(sequence, null);
-        if (instruction != null) {
-            completeInstruction(instruction, Objects.requireNonNull(revocation));
+        if (instruction != null && revocation != null) {
+            completeInstruction(instruction, revocation);
+        } else if (instruction != null) {
+            instruction.outcome.completeExceptionally(
+                    new ClientException(
+                            ErrorCode.NOT_FOUND,
+                            "sequence=" + sequence
+                                    + " has no entry and never will: a durable gateway has opened a session with this key, which frees all gaps"));
         }
     }
 
     @Override
     public int getPrimaryIndex() {
-        return routerStatistics.primaryValidatorIndex();
+        return getRouterStatistics().primaryValidatorIndex();
     }
 
     /** A lookup has decided instruction, so the other late ones probably need one too. */
@@ -325,17 +277,9 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         }
     }
 
-    private void pollEpoch() {
-        if (!isClosed.get()) {
-            router.pollEpoch();
-            scheduleTask(Router.EPOCH_POLL_INTERVAL_MILLIS, this::pollEpoch);
-        }
-    }
-
-    private void flushRequests() {
-
-        nextFlushMillis = ports.getMillis()
-                + Math.max(minFlushIntervalMillis, router.getCongestion().recordFlush(ports.getMillis()));
+    @Override
+    void flushRequests() {
+        adoptCommittee();
         List<Request> taken;
         synchronized (this) {
             taken = requests;
@@ -350,10 +294,13 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             if (instruction.outcome.isDone() || revocation != null) {
                 continue;
             }
-            if (historyEndHeight < 0 && !instruction.isSupplied) {
+            if (!instruction.isSupplied && needsHistoryCheck()) {
                 router.startHistoryCheck();
                 heldRequests.add(request);
                 continue;
+            }
+            if (batcher.getFormat() != WireFormat.V1 && instruction.needsRequestDigest()) {
+                instruction.attributes = instruction.attributes.withRequestDigest(ports.drawRequestDigest());
             }
             if (instruction.needsLookup || (hasSkippedReceipt && instruction.sequence < hintedOpenSequence)) {
                 lookups.addSequence(instruction.sequence);
@@ -395,58 +342,32 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         }
     }
 
-    private void addToBatch(Request request) {
-        if (request.isCancellation()) {
-            batcher.addCancellation(request.instruction(), envelope -> releaseEnvelope(envelope, null));
-        } else {
-            batcher.addInstruction(request.instruction());
-        }
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
-    private void signBatches() {
-        List<PendingEnvelope> envelopes = batcher.takeEnvelopes();
-        ports.signEnvelopes(List.copyOf(Lists.transform(envelopes, pending -> pending.envelope)))
-                .thenAccept(signed -> routeEnvelopes(envelopes, signed))
-                .exceptionally(failure -> {
-                    closeAfterFailure("signing or sending failed", failure);
-                    return null;
-                });
-    }
-
-    private void routeEnvelopes(List<PendingEnvelope> envelopes, List<Envelope> signedEnvelopes) {
-        long nowMillis = ports.getMillis();
-        for (int index = 0; index < envelopes.size(); index++) {
-            PendingEnvelope pending = envelopes.get(index);
-            pending.envelope = signedEnvelopes.get(index);
-            if (pending.openCount > 0) {
-                router.addEnvelope(pending.envelope, pending.envelope.getFirstSequence() < firstSequence, nowMillis);
-            }
-        }
-        handleEvent();
-    }
-
-    private void runStep() {
-        long nowMillis = ports.getMillis();
+    @Override
+    long runStep(long nowMillis) {
         if (revocation != null) {
             long lookupMillis = lookups.runStep(nowMillis);
             if (table.isEmpty()) {
                 close(createRevocationError(revocation));
-            } else {
-                scheduleTimer(lookupMillis, nowMillis);
             }
-            return;
+            return lookupMillis;
+        }
+        if (WireFormat.forRules(ports.getCommittee().getRules()) != batcher.getFormat()) {
+            scheduleFlush();
         }
         if (historyEndHeight < 0 && router.getHistoryEndHeight() >= 0) {
+            historyEndHeight = router.getHistoryEndHeight();
             releaseHeldRequests();
+            scheduleFlush();
         }
-        long dueMillis = router.runStep(heldRequests.size() + deferredRequests.size());
+        long dueMillis = runRouterStep(heldRequests.size() + deferredRequests.size());
+        if (mayAwaitActivation()) {
+            dueMillis = Math.min(dueMillis, nowMillis + ACTIVATION_CHECK_MILLIS);
+        }
         if (sorter != null && nowMillis >= sorter.getDeadlineMillis()) {
-            scheduleTask(0, this::flushRequests);
+            scheduleFlush();
         } else if (sorter != null) {
             dueMillis = Math.min(dueMillis, sorter.getDeadlineMillis());
         }
-        routerStatistics = router.createStatistics();
         long waitedMillis = Math.max(
                 hintedOpenSequence < 0 ? nowMillis - startMillis : router.getWaitedMillis(nowMillis),
                 router.getHistoryWaitedMillis(nowMillis));
@@ -457,18 +378,80 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         if (isLimited || waitedMillis > 0) {
             dueMillis = Math.min(dueMillis, nowMillis + REVIEW_INTERVAL_MILLIS);
         }
-        scheduleTimer(Math.min(dueMillis, lookups.runStep(nowMillis)), nowMillis);
+        dueMillis = Math.min(dueMillis, lookups.runStep(nowMillis));
         table.signalCapacity();
+        return dueMillis;
     }
 
+    private boolean needsHistoryCheck() {
+        return batcher.getFormat() == WireFormat.V1 && historyEndHeight < 0;
+    }
+
+    /** No event announces a verified epoch proof. */
+    private boolean mayAwaitActivation() {
+        ClientException error = getLastError();
+        return batcher.getFormat() == WireFormat.V1
+                && (!heldRequests.isEmpty() || (error != null && error.getCode() == ErrorCode.MALFORMED));
+    }
+
+    /** An activation invalidates every envelope of the earlier format, so each open one is signed again under the same numbers. */
+    private void adoptCommittee() {
+        Committee committee = ports.getCommittee();
+        WireFormat format = WireFormat.forRules(committee.getRules());
+        batcher.setParameters(committee.parameters());
+        if (format == batcher.getFormat() || revocation != null) {
+            return;
+        }
+        batcher.setFormat(format, SessionId.NONE);
+        for (PendingInstruction instruction : table.listInstructionsBelow(Long.MAX_VALUE)) {
+            PendingEnvelope earlier = instruction.envelope;
+            if (earlier != null) {
+                releaseEnvelope(earlier, null);
+                instruction.envelope = null;
+                addToBatch(new Request(instruction, earlier.envelope.getKind() == EntryKind.CANCELLATION));
+            }
+        }
+        router.stopHistoryCheck();
+        releaseHeldRequests();
+    }
+
+    /** Later requests must not overtake these. */
     private void releaseHeldRequests() {
-        historyEndHeight = router.getHistoryEndHeight();
-        // In a task, because signing ends with a step. Later requests must not overtake these.
         synchronized (this) {
             requests.addAll(0, heldRequests);
         }
         heldRequests = new ArrayList<>();
-        scheduleTask(0, this::flushRequests);
+    }
+
+    /** Each open number below the session's first is a freed gap, unless its receipt precedes the stream. */
+    private void handleSessionStart(long lowestOpenSequence) {
+
+        hintedOpenSequence = Math.max(hintedOpenSequence, lowestOpenSequence);
+        if (sorter != null) {
+            sorter.recordSequence(lowestOpenSequence - 1);
+        }
+        table.listInstructionsBelow(lowestOpenSequence).forEach(this::decideClosedSequence);
+    }
+
+    /** The instruction's number can no longer become final. */
+    private void decideClosedSequence(PendingInstruction instruction) {
+        if ((instruction.isSupplied || instruction.isPayloadSigned) && mayPrecedeStream(instruction)) {
+            lookups.addSequence(instruction.sequence);
+        } else {
+            handleUnusedSequence(instruction.sequence);
+        }
+    }
+
+    /**
+     * Only the enrolment and the sessions take an ordinal without a sequence number, so a stream that started any higher would
+     * skip future receipts. A false sessionCount cannot raise the start above the application's.
+     */
+    private void raiseStreamOrdinal(long sessionCount) {
+        long ordinal = Math.min(firstOrdinal, firstSequence + enrolmentCount + sessionCount);
+        if (ordinal > router.getNextOrdinal()) {
+            streamOrdinal = ordinal;
+            router.restartReceipts(ordinal);
+        }
     }
 
     /** The stream never delivers a receipt below its start, which any instruction may have after a wrong GatewayStart. */
@@ -491,37 +474,7 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
 
     /** Whether an entry with the instruction's number may have an ordinal that the receipt stream does not deliver to it. */
     private boolean mayPrecedeStream(PendingInstruction instruction) {
-        return instruction.needsLookup || streamOrdinal > countEnrolments();
-    }
-
-    /** A timer that an earlier one supersedes is not cancelled; it fires and does nothing. */
-    private void scheduleTimer(long dueMillis, long nowMillis) {
-        if (dueMillis < timerMillis) {
-            timerMillis = dueMillis;
-            scheduleTask(dueMillis - nowMillis, () -> {
-                if (timerMillis == dueMillis) {
-                    timerMillis = Long.MAX_VALUE;
-                    handleEvent();
-                }
-            });
-        }
-    }
-
-    private void scheduleTask(long delayMillis, Runnable task) {
-        try {
-            ports.scheduleTask(delayMillis, task);
-        } catch (RejectedExecutionException exception) {
-            handleShutdown();
-        }
-    }
-
-    private void handleShutdown() {
-        close(new ClientException(ErrorCode.UNAVAILABLE, "the gateway's ClientContext is closed"));
-    }
-
-    /** A gateway of the genesis file has no enrolment entry. */
-    private int countEnrolments() {
-        return ports.getGenesis().initialClients().contains(ports.getIdentity()) ? 0 : 1;
+        return instruction.needsLookup || streamOrdinal > enrolmentCount;
     }
 
     /** Returns null, or the reason for which it has closed the gateway. */
@@ -535,28 +488,13 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
         }
     }
 
-    private ClientException closeAfterFailure(String description, Throwable failure) {
-        ClientException reason = new ClientException(ErrorCode.UNAVAILABLE, description + ": " + failure.getMessage());
-        if (!isClosed.get()) {
-            LOGGER.error("Closing gatewayId={}: {}", gatewayId, description, failure);
-            close(reason);
-        }
-        return reason;
-    }
-
     /** The next step closes the gateway, unless it has to look up instructions first. */
     private void handleRevocation(Receipt receipt) {
         revocation = receipt;
         router.close();
         deferredRequests.clear();
         lookups.recordRevocation(receipt.leaf().ordinal());
-        for (PendingInstruction instruction : table.stopAdding(createRevocationError(receipt))) {
-            if ((instruction.isSupplied || instruction.isPayloadSigned) && mayPrecedeStream(instruction)) {
-                lookups.addSequence(instruction.sequence);
-            } else {
-                handleUnusedSequence(instruction.sequence);
-            }
-        }
+        table.stopAdding(createRevocationError(receipt)).forEach(this::decideClosedSequence);
         table.signalCapacity();
     }
 
@@ -573,20 +511,12 @@ final class GatewayDriver implements Router.Listener, ReceiptLookups.Listener {
             inFlightLimit.recordOutcome(ports.getMillis());
             lookups.removeSequence(sequence);
             deferredRequests.remove(sequence);
-            if (instruction.envelope != null) {
-                releaseEnvelope(instruction.envelope, streamedReceipt);
-            }
+            releaseEnvelope(instruction.envelope, streamedReceipt);
         }
         return instruction;
     }
 
     private void completeInstruction(PendingInstruction instruction, Receipt receipt) {
         instruction.outcome.complete(instruction.createOutcome(receipt, historyEndHeight));
-    }
-
-    private void releaseEnvelope(PendingEnvelope pending, @Nullable Receipt streamedReceipt) {
-        if (--pending.openCount == 0) {
-            router.removeEnvelope(pending.envelope, streamedReceipt);
-        }
     }
 }

@@ -59,7 +59,7 @@ public record GatewayStart(
     /**
      * For an application without saved state: asks a quorum where the gateway's history ends, and cancels the gaps in
      * it. Blocks. An instruction that an earlier process left in flight can still take a sequence number; the new
-     * instruction then ends as CONFLICT, or as FINAL if the payloads are equal.
+     * instruction then ends as CONFLICT. Only in protocol version 3 does an equal payload give FINAL.
      *
      * @throws ClientException if the gateway is revoked or not enrolled, or no quorum answers within timeout
      */

@@ -1,5 +1,7 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.internal.routing.RouterStatistics;
+
 /**
  * A gateway's state, and its counts since it was opened.
  *
@@ -20,4 +22,16 @@ public record GatewayStatistics(
         long refusedCount,
         int primaryValidatorIndex,
         int linkCount,
-        long latencyMillis) {}
+        long latencyMillis) {
+    static GatewayStatistics create(int inFlightCount, int inFlightLimit, long refusedCount, RouterStatistics router) {
+        return new GatewayStatistics(
+                inFlightCount,
+                inFlightLimit,
+                router.resentEnvelopeCount(),
+                router.failoverCount(),
+                refusedCount,
+                router.primaryValidatorIndex(),
+                router.linkCount(),
+                router.latencyMillis());
+    }
+}

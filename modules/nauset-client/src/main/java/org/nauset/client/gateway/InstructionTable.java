@@ -15,7 +15,7 @@ import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The open instructions of one gateway: the only state that application threads and the event loop share. */
@@ -51,21 +51,22 @@ final class InstructionTable {
     }
 
     /** Assigns the next sequence number. */
-    synchronized PendingInstruction addNext(Bytes payload, long deadlineMillis) {
+    synchronized PendingInstruction addNext(Bytes payload, Attributes attributes) {
         checkCapacity(nextSequence);
-        return addInstruction(new PendingInstruction(nextSequence, payload, deadlineMillis, false, false));
+        return addInstruction(new PendingInstruction(nextSequence, payload, attributes, false, false));
     }
 
     /** Returns the open instruction with this number if it has the same payload and deadline. */
-    synchronized PendingInstruction addSupplied(long sequence, Bytes payload, long deadlineMillis) {
+    synchronized PendingInstruction addSupplied(long sequence, Bytes payload, Attributes attributes) {
         PendingInstruction existing = instructions.get(sequence);
         if (existing == null) {
             checkWindow(sequence);
             checkCapacity(sequence);
             return addInstruction(
-                    new PendingInstruction(sequence, payload, deadlineMillis, true, usedSequences.contains(sequence)));
+                    new PendingInstruction(sequence, payload, attributes, true, usedSequences.contains(sequence)));
         }
-        if (!payload.equals(existing.payload) || deadlineMillis != existing.deadlineMillis) {
+        if (!payload.equals(existing.payload)
+                || attributes.getDeadlineMillis() != existing.attributes.getDeadlineMillis()) {
             throw new IllegalArgumentException(
                     "sequence=" + sequence + " is in flight with another payload or deadline");
         }
@@ -80,7 +81,7 @@ final class InstructionTable {
         return existing != null
                 ? existing
                 : addInstruction(new PendingInstruction(
-                        sequence, null, Envelope.NO_DEADLINE, true, usedSequences.contains(sequence)));
+                        sequence, null, Attributes.NONE, true, usedSequences.contains(sequence)));
     }
 
     /** Returns a new cancellation for each number that {@link #addNext} has skipped, and that would otherwise stay a gap. */
@@ -112,6 +113,18 @@ final class InstructionTable {
             markUsed(sequence);
         }
         return instruction;
+    }
+
+    /** Notes that no number below endSequence can still become final, so that none is assigned or cancelled as a gap. */
+    synchronized void closeSequencesBelow(long endSequence) {
+        nextSequence = Math.max(nextSequence, endSequence);
+        usedSequences.add(Range.closedOpen(-1L, endSequence));
+        skippedSequences.remove(Range.closedOpen(-1L, endSequence));
+    }
+
+    /** Lowest first. */
+    synchronized List<PendingInstruction> listInstructionsBelow(long endSequence) {
+        return List.copyOf(instructions.headMap(endSequence).values());
     }
 
     /** Refuses all later instructions with reason, and returns the open ones in sequence order. */
@@ -172,15 +185,7 @@ final class InstructionTable {
     }
 
     synchronized GatewayStatistics createStatistics(RouterStatistics router) {
-        return new GatewayStatistics(
-                instructions.size(),
-                limit,
-                router.resentEnvelopeCount(),
-                router.failoverCount(),
-                refusedCount,
-                router.primaryValidatorIndex(),
-                router.linkCount(),
-                router.latencyMillis());
+        return GatewayStatistics.create(instructions.size(), limit, refusedCount, router);
     }
 
     private void markUsed(long sequence) {

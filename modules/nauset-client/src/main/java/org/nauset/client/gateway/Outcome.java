@@ -11,9 +11,11 @@ public record Outcome(Status status, Receipt receipt) {
         CANCELLED,
         /** The gateway's revocation became final first; the receipt is the revocation's. */
         REVOKED,
-        /** Another payload, signed with the same key, took the sequence number. */
+        /** Another instruction, signed with the same key, took the sequence number. */
         CONFLICT,
         /** It was ordered in a block with a time after its deadline; the receipt is that of a cancellation. */
-        EXPIRED
+        EXPIRED,
+        /** A recipient could not receive it; the receipt has the kind undeliverable. */
+        UNDELIVERABLE
     }
 }

@@ -2,11 +2,12 @@ package org.nauset.client.gateway;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.envelope.Envelope;
 
 /** An assigned sequence number without an outcome. After its creation only the event loop uses it. */
 final class PendingInstruction {
@@ -14,8 +15,8 @@ final class PendingInstruction {
     /** Null if the sequence number is only being cancelled. */
     final @Nullable Bytes payload;
 
-    /** Envelope.NO_DEADLINE if there is none. */
-    final long deadlineMillis;
+    /** Only the request digest can be added later, before the first signature. */
+    volatile Attributes attributes;
     /** True if the application chose the number, or an earlier process did; an old receipt is then its own. */
     final boolean isSupplied;
     /** True if the number may have become final at an ordinal that the receipt stream has passed. */
@@ -30,8 +31,8 @@ final class PendingInstruction {
     volatile Bytes cancellationTag = Bytes.EMPTY;
 
     PendingInstruction(
-            long sequence, @Nullable Bytes payload, long deadlineMillis, boolean isSupplied, boolean needsLookup) {
-        this.deadlineMillis = deadlineMillis;
+            long sequence, @Nullable Bytes payload, Attributes attributes, boolean isSupplied, boolean needsLookup) {
+        this.attributes = attributes;
         this.sequence = sequence;
         this.payload = payload;
         this.isSupplied = isSupplied;
@@ -42,8 +43,9 @@ final class PendingInstruction {
         return payload == null ? 0 : payload.getLength();
     }
 
-    boolean hasDeadline() {
-        return deadlineMillis != Envelope.NO_DEADLINE;
+    /** An instruction that was signed without one gets none later, because the earlier envelope may be final. */
+    boolean needsRequestDigest() {
+        return !isSupplied && !isPayloadSigned && attributes.getRequestDigest().isEmpty();
     }
 
     Submission toSubmission() {
@@ -52,24 +54,43 @@ final class PendingInstruction {
 
     /**
      * @param receipt the receipt of this sequence number, or of the gateway's revocation
-     * @param historyEndHeight the blocks up to it existed before the gateway signed any number that it has assigned
+     * @param historyEndHeight the blocks up to it existed before the gateway signed any assigned number without a request digest
      */
     Outcome createOutcome(Receipt receipt, long historyEndHeight) {
         EntryLeaf leaf = receipt.leaf();
+        if (leaf.kind() == EntryKind.REVOCATION) {
+            return new Outcome(Outcome.Status.REVOKED, receipt);
+        }
+        if (leaf.kind() == EntryKind.CANCELLATION && !leaf.isExpiry()) {
+            return new Outcome(Outcome.Status.CANCELLED, receipt);
+        }
+        if (payload != null && !isOwnReceipt(receipt, payload, historyEndHeight)) {
+            return new Outcome(Outcome.Status.CONFLICT, receipt);
+        }
+        if (leaf.kind() == EntryKind.INSTRUCTION) {
+            return new Outcome(Outcome.Status.FINAL, receipt);
+        }
+        return new Outcome(leaf.isExpiry() ? Outcome.Status.EXPIRED : Outcome.Status.UNDELIVERABLE, receipt);
+    }
+
+    /** Whether the entry came from this instruction, and not from another process's with the same number. */
+    private boolean isOwnReceipt(Receipt receipt, Bytes ownPayload, long historyEndHeight) {
+        EntryLeaf leaf = receipt.leaf();
+        BlockHeader header = receipt.checkpoint().header();
+        boolean hasRequestDigest = !attributes.getRequestDigest().isEmpty();
+        if (!isSupplied
+                && !attributes.getRequestDigest().equals(leaf.attributes().getRequestDigest())) {
+            return false;
+        }
         if (leaf.isExpiry()) {
-            // Otherwise another process has signed this number with an earlier deadline.
-            boolean isOwn = payload == null || receipt.checkpoint().header().timestampMillis() > deadlineMillis;
-            return new Outcome(isOwn ? Outcome.Status.EXPIRED : Outcome.Status.CONFLICT, receipt);
+            return header.timestampMillis() > attributes.getDeadlineMillis();
         }
-        if (leaf.kind() != EntryKind.INSTRUCTION) {
-            return new Outcome(
-                    leaf.kind() == EntryKind.CANCELLATION ? Outcome.Status.CANCELLED : Outcome.Status.REVOKED, receipt);
+        if (leaf.kind() == EntryKind.UNDELIVERABLE) {
+            return !attributes.getRecipients().isEmpty();
         }
-        // An equal payload under a number that this gateway has assigned, but had not yet signed, is another process's
-        // payment.
-        boolean isOwn = (isSupplied
-                        || (isPayloadSigned && receipt.checkpoint().header().height() > historyEndHeight))
-                && (payload == null || EntryLeaf.computePayloadDigest(payload).equals(leaf.payloadDigest()));
-        return new Outcome(isOwn ? Outcome.Status.FINAL : Outcome.Status.CONFLICT, receipt);
+        return (hasRequestDigest || isSupplied || (isPayloadSigned && header.height() > historyEndHeight))
+                && EntryLeaf.computePayloadDigest(ownPayload).equals(leaf.payloadDigest())
+                && attributes.getRecipients().equals(leaf.attributes().getRecipients())
+                && attributes.getDirectoryVersion() == leaf.attributes().getDirectoryVersion();
     }
 }

@@ -1,7 +1,9 @@
 package org.nauset.client.member;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -15,6 +17,7 @@ import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -89,13 +92,17 @@ public final class MemberClient {
 
     private Receipt registerClient(EntryKind kind, ClientIdentity identity, Duration timeout) {
         CallbackGuard.checkMayBlock("A MemberClient call");
-        Envelope envelope =
-                Envelope.signRegistration(context.getSigningContext(), credentials.getKey(), kind, identity);
+        // The calls are repeated in each new epoch, which may need another format.
+        Map<WireFormat, Envelope> envelopes = new ConcurrentHashMap<>();
+        Supplier<Envelope> envelope = () -> envelopes.computeIfAbsent(
+                WireFormat.forRules(context.getCommittee().getRules()),
+                format -> Envelope.signRegistration(
+                        context.getSigningContext(), credentials.getKey(), format, kind, identity));
         return repeatWhileUnavailable(
                 timeout,
                 System.nanoTime(),
                 (caller, remainingTime) -> caller.callAnyValidator(
-                        connection -> new RegistrationAttempt(context, connection, envelope).submitEnvelope(),
+                        connection -> new RegistrationAttempt(context, connection, envelope.get()).submitEnvelope(),
                         remainingTime,
                         "the %s may be final or become final, and is safe to repeat; no receipt arrived within timeoutMillis=%s"
                                 .formatted(

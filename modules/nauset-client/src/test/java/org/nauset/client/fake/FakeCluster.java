@@ -34,6 +34,7 @@ import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Proposal;
+import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.crypto.BlsKeys;
@@ -42,11 +43,18 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Fake validators that order envelopes after a fixed latency, and a client context for them. */
 public final class FakeCluster implements AutoCloseable {
@@ -74,6 +82,11 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     public FakeCluster(int validatorCount, int gatewayCount, List<Integer> preferredValidators) throws IOException {
+        this(validatorCount, gatewayCount, preferredValidators, ProtocolRules.NEWEST_VERSION);
+    }
+
+    public FakeCluster(int validatorCount, int gatewayCount, List<Integer> preferredValidators, int protocolVersion)
+            throws IOException {
         dealt = DealtCluster.dealLocalCluster(validatorCount, gatewayCount, new Random(1));
         byte[] scalar = new byte[BlsKeys.SCALAR_SIZE_BYTES];
         Arrays.fill(scalar, (byte) 7);
@@ -81,6 +94,7 @@ public final class FakeCluster implements AutoCloseable {
         unrelatedSignature = Bytes.wrap(checkpointKey.sign(scalar));
         Genesis base = dealt.genesis();
         genesis = new Genesis(
+                protocolVersion,
                 0,
                 true,
                 base.parameters(),
@@ -188,6 +202,46 @@ public final class FakeCluster implements AutoCloseable {
         BlockHeader header = new BlockHeader(epoch, Digest.ZERO, 0, 0, 0, Digest.ZERO, batchDigest, 0, Digest.ZERO, 0);
         byte[] signature = checkpointKey.sign(Checkpoint.createMessage(signingContext, header.computeDigest()));
         return EpochProof.create(start, Digest.ZERO, records, new Checkpoint(header, Bytes.wrap(signature)));
+    }
+
+    /** Starts epoch 1 in the protocol version with sessions. Clients learn of it as they would from a real cluster. */
+    public void activateSessionVersion() {
+        Proposal proposal = new ProposalBuilder(genesis.createCommittee(), 0)
+                .setProtocolVersion(ProtocolRules.SESSION_VERSION)
+                .build();
+        EpochProof proof = createEpochProof(proposal, validators.size());
+        synchronized (ledger) {
+            ledger.setFormat(WireFormat.forRules(proposal.committee().getRules()));
+            validators.forEach(validator -> validator.setEpochProofs(proof));
+        }
+    }
+
+    /** Opens the gateway's next session as another process would. */
+    public SessionId openSession(int gatewayIndex) {
+        Digest clientId = getGatewayCredentials(gatewayIndex).getClientId();
+        synchronized (ledger) {
+            Envelope envelope = Envelope.createOpenSession(clientId, ledger.findClient(clientId).sessionId, 77);
+            orderEnvelope(envelope);
+            return envelope.decodeOpenedSessionId();
+        }
+    }
+
+    /** Orders createPayload(sequence) for gateway 0, as another process would. */
+    public void orderInstruction(long sequence, Attributes attributes) {
+        EnvelopeHeader header = new EnvelopeHeader(
+                WireFormat.V4,
+                EntryKind.INSTRUCTION,
+                false,
+                getGatewayCredentials(0).getClientId());
+        orderEnvelope(Envelope.createUnsigned(header, sequence, List.of(createPayload(sequence)), List.of(attributes)));
+    }
+
+    /** Orders envelope in a block of its own, also while the cluster is paused, without checking its signature. */
+    public void orderEnvelope(Envelope envelope) {
+        synchronized (ledger) {
+            assertThat(ledger.orderEnvelope(envelope)).isNull();
+            validators.forEach(FakeValidator::publishBlocks);
+        }
     }
 
     public FakeLedger getLedger() {

@@ -23,8 +23,11 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -42,6 +45,8 @@ public final class FakeLedger {
         long lowestOpenSequence;
         long nextOrdinal;
         boolean isRevoked;
+        SessionId sessionId = SessionId.NONE;
+        long usedSession;
 
         ClientState(ClientIdentity identity) {
             this.identity = identity;
@@ -50,7 +55,11 @@ public final class FakeLedger {
 
     private record Queued(Envelope envelope, long dueNanos, Consumer<ErrorCode> resultHandler) {}
 
+    private WireFormat format;
     private long blockTimestampMillis;
+    /** Added to the time of each block. */
+    public volatile long clockOffsetMillis;
+
     public volatile boolean certifiesEmptyBlocks;
     /** If true, only a gateway's lowest open number can become final. */
     public volatile boolean isAtGapLimit;
@@ -67,6 +76,7 @@ public final class FakeLedger {
     FakeLedger(Genesis genesis, SigningKey checkpointKey) {
         context = genesis.computeSigningContext();
         this.checkpointKey = checkpointKey;
+        format = WireFormat.forRules(genesis.createCommittee().getRules());
         genesis.initialClients().forEach(identity -> clients.put(identity.computeId(), new ClientState(identity)));
     }
 
@@ -77,6 +87,24 @@ public final class FakeLedger {
     /** Queues envelope for the next block, without checking its signature. */
     public synchronized void queueEnvelope(Envelope envelope) {
         addEnvelope(envelope, 0, code -> {});
+    }
+
+    /** The following blocks have this format, and skip envelopes of any other. */
+    synchronized void setFormat(WireFormat format) {
+        this.format = format;
+    }
+
+    /** What Submit answers at once, or null if it accepts the envelope. */
+    synchronized ErrorCode findRefusal(Envelope envelope) {
+        if (envelope.getFormat() != format) {
+            return format == WireFormat.V1 ? ErrorCode.UNAVAILABLE : ErrorCode.MALFORMED;
+        }
+        ClientState client = clients.get(envelope.getClientId());
+        return client != null
+                        && needsSession(envelope)
+                        && envelope.getSessionId().number() < client.sessionId.number()
+                ? ErrorCode.WRONG_SESSION
+                : null;
     }
 
     synchronized List<CertifiedBlock> getBlocks() {
@@ -96,7 +124,7 @@ public final class FakeLedger {
     synchronized boolean createBlock(int maxCount) {
         int firstPosition = entries.size();
         long nowNanos = System.nanoTime();
-        blockTimestampMillis = Instant.now().toEpochMilli();
+        blockTimestampMillis = Instant.now().toEpochMilli() + clockOffsetMillis;
         List<Queued> due = queue.stream()
                 .filter(queued -> queued.dueNanos() - nowNanos <= 0)
                 .filter(queued -> !delayedSequences.test(queued.envelope().getFirstSequence()))
@@ -111,11 +139,20 @@ public final class FakeLedger {
         return true;
     }
 
+    /** Returns the reason of a skip, or null. */
+    synchronized ErrorCode orderEnvelope(Envelope envelope) {
+        int firstPosition = entries.size();
+        blockTimestampMillis = Instant.now().toEpochMilli() + clockOffsetMillis;
+        ErrorCode code = applyEnvelope(envelope);
+        appendBlock(firstPosition, List.of());
+        return code;
+    }
+
     /** Certifies an empty block with a unit that holds the nonce, also while the cluster is paused. */
     synchronized FreshnessProof proveFreshness(Digest nonce) {
         NonceTree tree = new NonceTree(List.of(Digest.ZERO, Digest.ZERO, nonce));
         Unit unit = SampleUnits.createNonceUnit(tree.getRoot());
-        blockTimestampMillis = Instant.now().toEpochMilli();
+        blockTimestampMillis = Instant.now().toEpochMilli() + clockOffsetMillis;
         CertifiedBlock block =
                 appendBlock(entries.size(), List.of(new BatchUnit(unit.getReference(), 0, new BitSet())));
         return FreshnessProofs.createProof(FreshnessProofs.createSharedPart(block, unit), tree, 2);
@@ -125,6 +162,7 @@ public final class FakeLedger {
         List<Entry> added = List.copyOf(entries.subList(firstPosition, entries.size()));
         MerkleTree tree = new MerkleTree(added);
         BlockHeader header = new BlockHeader(
+                format,
                 blocks.size() + 1L,
                 Digest.ZERO,
                 firstPosition,
@@ -134,7 +172,9 @@ public final class FakeLedger {
                 BatchUnit.computeBatchDigest(batch),
                 blockTimestampMillis,
                 Digest.ZERO,
-                0);
+                0,
+                Digest.ZERO,
+                Digest.ZERO);
         Bytes signature = Bytes.wrap(checkpointKey.sign(Checkpoint.createMessage(context, header.computeDigest())));
         CertifiedBlock block = new CertifiedBlock(new Checkpoint(header, signature), batch, added, tree);
         blocks.add(block);
@@ -144,7 +184,15 @@ public final class FakeLedger {
         return block;
     }
 
+    private static boolean needsSession(Envelope envelope) {
+        return envelope.getKind() == EntryKind.OPEN_SESSION
+                || !envelope.getSessionId().isNone();
+    }
+
     private ErrorCode applyEnvelope(Envelope envelope) {
+        if (envelope.getFormat() != format) {
+            return ErrorCode.MALFORMED;
+        }
         ClientState client = clients.get(envelope.getClientId());
         if (client != null && client.isRevoked) {
             return ErrorCode.REVOKED;
@@ -158,6 +206,13 @@ public final class FakeLedger {
             }
             return null;
         }
+        if (needsSession(envelope) && !envelope.getSessionId().equals(client.sessionId)) {
+            return ErrorCode.WRONG_SESSION;
+        }
+        if (envelope.getKind() == EntryKind.OPEN_SESSION) {
+            openSession(client, envelope);
+            return null;
+        }
         for (int index = 0; index < envelope.getPayloads().size(); index++) {
             long sequence = envelope.getFirstSequence() + index;
             if (envelope.isOrdered() && sequence > client.lowestOpenSequence) {
@@ -168,12 +223,25 @@ public final class FakeLedger {
             }
             if (client.finalSequences.add(sequence)) {
                 addEntry(client, envelope, index);
+                client.usedSession =
+                        Math.max(client.usedSession, envelope.getSessionId().number());
             }
             while (client.finalSequences.contains(client.lowestOpenSequence)) {
                 client.lowestOpenSequence++;
             }
         }
         return null;
+    }
+
+    private void openSession(ClientState client, Envelope envelope) {
+        client.sessionId = envelope.decodeOpenedSessionId();
+        client.lowestOpenSequence = client.finalSequences.stream()
+                .mapToLong(sequence -> sequence + 1)
+                .max()
+                .orElse(0);
+        addEntry(client, envelope, 0);
+        entries.add(entries.remove(entries.size() - 1)
+                .withSessionStart(new SessionStart(client.sessionId, client.lowestOpenSequence, client.usedSession)));
     }
 
     private void addEntry(ClientState client, Envelope envelope, int index) {

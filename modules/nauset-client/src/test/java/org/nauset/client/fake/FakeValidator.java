@@ -121,9 +121,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     public volatile boolean isClaimedByOther;
 
-    /** False for a validator of an earlier release. */
-    public volatile boolean assignsEntries = true;
-
     /** Sent after each Submit request. */
     public volatile List<SubmitResponse> extraResponses = List.of();
 
@@ -355,7 +352,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         lookupCount.incrementAndGet();
         if (!answersLookups
                 || rejectPruned(
-                        responses, leaf -> !leaf.kind().isRegistration() && leaf.sequence() == request.getSequence())) {
+                        responses,
+                        leaf -> leaf.kind().usesGatewaySequence() && leaf.sequence() == request.getSequence())) {
             return;
         }
         replyOnce(
@@ -363,7 +361,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 () -> findCaller().receipts.stream()
                         .filter(receipt -> behavior != Behavior.LOW_HINT
                                 && hasBlock(receipt)
-                                && !receipt.leaf().kind().isRegistration()
+                                && receipt.leaf().kind().usesGatewaySequence()
                                 && receipt.leaf().sequence() == request.getSequence())
                         .findFirst()
                         .map(receipt -> ApiMessages.encodeReceipts(List.of(alterReceipt(receipt)))));
@@ -385,8 +383,12 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                                         request.getListFinalSequences()
                                                                 ? encodeFinalSequences()
                                                                 : ByteString.EMPTY)
+                                                .setSessionNumber(
+                                                        findCaller().sessionId.number() + offset)
+                                                .setSessionNonce(
+                                                        findCaller().sessionId.nonce())
                                                 .setContestedEndOrdinal(contestedEndOrdinal)
-                                                .setHasAssignedEntries(assignsEntries && request.getOwnEndOrdinal() > 0)
+                                                .setHasAssignedEntries(request.getOwnEndOrdinal() > 0)
                                                 .setIsClaimedByOther(isClaimedByOther)
                                                 .build())
                         .map(gatewayStatusFilter));
@@ -484,6 +486,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 Ed25519Keys.decodeVerifyingKey(CALLER.get().publicKey().toByteArray());
         if (!envelope.verifySignature(cluster.getSigningContext(), key)) {
             sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, ErrorCode.BAD_SIGNATURE);
+            return;
+        }
+        ErrorCode refusal = ledger.findRefusal(envelope);
+        if (refusal != null && behavior == Behavior.HONEST) {
+            sendRejection(responses, envelope, EnvelopeResult.Disposition.REFUSED, refusal);
             return;
         }
         if (behavior == Behavior.FALSE_OVERLOAD || queuedCount >= maxQueuedCount) {
@@ -600,13 +607,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         long offset = behavior == Behavior.ALTER_CONTENT ? 1 : 0;
         return new Receipt(
                 new EntryLeaf(
+                        leaf.format(),
                         leaf.position() + offset,
                         leaf.kind(),
                         leaf.memberIndex(),
                         leaf.clientId(),
                         leaf.ordinal(),
                         leaf.sequence(),
-                        leaf.payloadDigest()),
+                        leaf.payloadDigest(),
+                        leaf.attributes()),
                 receipt.merklePath(),
                 alterCheckpoint(receipt.checkpoint()));
     }
@@ -616,13 +625,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 ? block.entries()
                 : block.entries().stream()
                         .map(entry -> new Entry(
+                                entry.format(),
                                 entry.position(),
                                 entry.kind(),
                                 entry.memberIndex(),
                                 entry.clientId(),
                                 entry.ordinal(),
                                 entry.sequence(),
-                                Bytes.EMPTY))
+                                Bytes.EMPTY,
+                                entry.attributes()))
                         .toList();
         return new CertifiedBlock(alterCheckpoint(block.checkpoint()), block.batch(), entries, block.tree());
     }

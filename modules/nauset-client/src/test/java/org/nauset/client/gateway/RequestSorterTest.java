@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nauset.protocol.envelope.Attributes;
 
 class RequestSorterTest {
     private final RequestSorter sorter = new RequestSorter(0);
@@ -22,6 +23,6 @@ class RequestSorterTest {
     }
 
     private static Request createRequest(long sequence, boolean isCancellation) {
-        return new Request(new PendingInstruction(sequence, null, 0, true, false), isCancellation);
+        return new Request(new PendingInstruction(sequence, null, Attributes.NONE, true, false), isCancellation);
     }
 }

@@ -101,6 +101,11 @@ public final class EpochFollower {
                                                         reportedEpoch)));
     }
 
+    /** Fetches without a delay, for a client that cannot continue in the epoch that it knows. */
+    public CompletableFuture<?> fetchLaterEpochs(ValidatorConnection connection) {
+        return fetchEpochs(connection, Integer.MAX_VALUE);
+    }
+
     private int getEpoch() {
         return getDirectory().getCommittee().epoch();
     }

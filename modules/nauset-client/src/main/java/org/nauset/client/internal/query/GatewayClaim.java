@@ -20,6 +20,7 @@ import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -27,9 +28,9 @@ import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 
 /**
- * One process's exclusive use of a gateway key, for tools without saved state. Two processes that sign equal payloads
- * under one sequence number get the same receipt, so no receipt can tell them apart. Instead, each validator grants a key
- * to one claim at a time and assigns each entry to one claim for good, and a claim needs a quorum for both. Thread-safe.
+ * One process's exclusive use of a gateway key, for tools without saved state. Each validator grants a key to one claim at a
+ * time, and a claim needs a quorum. In protocol version 3, two processes that sign equal payloads under one sequence number get the
+ * same receipt, so there a quorum must also assign each entry to the claim for good. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callback reads both results and failures.
 public final class GatewayClaim implements AutoCloseable {
@@ -118,23 +119,29 @@ public final class GatewayClaim implements AutoCloseable {
         }
     }
 
-    /** Lets the next confirmation cover this entry too. Does not block. */
-    public void recordFinalEntry(long ordinal) {
-        ownEndOrdinal.accumulateAndGet(ordinal + 1, Math::max);
+    /** Lets the next confirmation cover this FINAL outcome's entry too. Does not block. */
+    public void recordFinalEntry(EntryLeaf leaf) {
+        if (!hasRequestDigest(leaf)) {
+            ownEndOrdinal.accumulateAndGet(leaf.ordinal() + 1, Math::max);
+        }
     }
 
     /**
-     * Waits until a quorum has assigned the entry at ordinal to this claim. Two quorums share an honest validator, so no other
-     * process reports that entry as its own.
+     * Unless the entry of a FINAL outcome has a request digest, waits until a quorum has assigned it to this claim.
+     * Two quorums share an honest validator, so no other process reports that entry as its own.
      *
      * @throws ClientException if another process may have submitted the entry, or no quorum confirms it within timeout
      */
-    public synchronized void confirmOwnership(long ordinal, Duration timeout) throws InterruptedException {
+    public synchronized void confirmOwnership(EntryLeaf leaf, Duration timeout) throws InterruptedException {
+        if (hasRequestDigest(leaf)) {
+            return;
+        }
+        long ordinal = leaf.ordinal();
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         long noQuorumNanos = System.nanoTime();
-        recordFinalEntry(ordinal);
+        recordFinalEntry(leaf);
         awaitedOrdinal = ordinal;
-        while (!isOwned(ordinal)) {
+        while (!isAssigned(ordinal)) {
             Committee committee = directory.getCommittee();
             long contestedCount = countAssignments(assignment -> assignment.firstOrdinal() > ordinal);
             if (countAssignments(assignment -> assignment.endOrdinal() > ordinal) < committee.getQuorumSize()) {
@@ -161,7 +168,16 @@ public final class GatewayClaim implements AutoCloseable {
     }
 
     /** Whether {@link #confirmOwnership} would return at once. */
-    public synchronized boolean isOwned(long ordinal) {
+    public boolean isOwned(EntryLeaf leaf) {
+        return hasRequestDigest(leaf) || isAssigned(leaf.ordinal());
+    }
+
+    /** Gateway.submit reports such an entry as FINAL only if it has drawn the digest. */
+    private static boolean hasRequestDigest(EntryLeaf leaf) {
+        return !leaf.attributes().getRequestDigest().isEmpty();
+    }
+
+    private synchronized boolean isAssigned(long ordinal) {
         return countAssignments(assignment -> assignment.firstOrdinal() <= ordinal && ordinal < assignment.endOrdinal())
                 >= directory.getCommittee().getQuorumSize();
     }
@@ -236,7 +252,7 @@ public final class GatewayClaim implements AutoCloseable {
 
     private boolean lacksAssignment(int validatorIndex) {
         Assignment assignment = assignments.get(validatorIndex);
-        return (assignment == null ? 0 : assignment.endOrdinal()) <= awaitedOrdinal && !isOwned(awaitedOrdinal);
+        return (assignment == null ? 0 : assignment.endOrdinal()) <= awaitedOrdinal && !isAssigned(awaitedOrdinal);
     }
 
     /** A validator whose last call has failed is asked only at the interval of renewals. */
@@ -287,8 +303,7 @@ public final class GatewayClaim implements AutoCloseable {
             } else if (connections.containsKey(validatorIndex)) {
                 grantNanos.put(validatorIndex, requestNanos);
             }
-            // A validator of an earlier release assigns nothing, so its grant has to count instead.
-            if (request.getOwnEndOrdinal() > 0 && (status.getHasAssignedEntries() || !status.getIsClaimedByOther())) {
+            if (request.getOwnEndOrdinal() > 0 && status.getHasAssignedEntries()) {
                 assignments.put(
                         validatorIndex,
                         new Assignment(

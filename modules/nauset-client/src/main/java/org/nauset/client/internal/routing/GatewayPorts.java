@@ -3,6 +3,8 @@ package org.nauset.client.internal.routing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Committee;
@@ -36,6 +38,17 @@ public interface GatewayPorts {
     }
 
     RandomGenerator getRandom();
+
+    /** Validators see the result, so outside a simulation it must reveal nothing about {@link #getRandom}. */
+    default Bytes drawRequestDigest() {
+        return drawRequestDigest(getRandom());
+    }
+
+    static Bytes drawRequestDigest(RandomGenerator random) {
+        byte[] requestDigest = new byte[Attributes.PLAIN_REQUEST_DIGEST_BYTES];
+        random.nextBytes(requestDigest);
+        return Bytes.wrap(requestDigest);
+    }
 
     GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener);
 

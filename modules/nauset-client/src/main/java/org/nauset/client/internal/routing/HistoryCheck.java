@@ -54,6 +54,12 @@ final class HistoryCheck {
         return endHeight;
     }
 
+    /** Ends the check without a result. Later answers are ignored. */
+    void stopCheck() {
+        endHeight = Long.MAX_VALUE;
+        pool.getLinks().forEach(link -> link.isProofLate = false);
+    }
+
     /** 0 once the check has ended. */
     long getWaitedMillis(long nowMillis) {
         return endHeight < 0 ? nowMillis - startMillis : 0;

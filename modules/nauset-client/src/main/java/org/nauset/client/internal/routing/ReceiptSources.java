@@ -41,6 +41,7 @@ final class ReceiptSources {
     private @Nullable Link fastestLink;
 
     private boolean wasRacing;
+    private boolean isPaused;
 
     ReceiptSources(ClusterTiming timing, long nextOrdinal) {
         this.timing = timing;
@@ -61,8 +62,14 @@ final class ReceiptSources {
         return true;
     }
 
-    void skipOrdinal() {
-        nextOrdinal++;
+    void pause() {
+        isPaused = true;
+        List.copyOf(sources).forEach(this::stopSource);
+    }
+
+    void resumeAt(long ordinal) {
+        isPaused = false;
+        nextOrdinal = ordinal;
     }
 
     void recordDelivery(Link link, long endOrdinal) {
@@ -136,8 +143,10 @@ final class ReceiptSources {
     }
 
     private void startSource(Link link, long nowMillis) {
-        sources.add(new Source(link, nextOrdinal, nowMillis));
-        link.connection.startReceipts(nextOrdinal);
+        if (!isPaused) {
+            sources.add(new Source(link, nextOrdinal, nowMillis));
+            link.connection.startReceipts(nextOrdinal);
+        }
     }
 
     private void stopSource(Source source) {

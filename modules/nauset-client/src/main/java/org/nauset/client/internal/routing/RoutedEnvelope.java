@@ -39,6 +39,9 @@ final class RoutedEnvelope {
 
     /** An instruction and its cancellation can be open together. Sequence numbers are below 2^62. */
     static long computeKey(long firstSequence, int kindCode) {
+        if (kindCode == EntryKind.OPEN_SESSION.getCode()) {
+            return -1;
+        }
         return firstSequence * 2 + (kindCode == EntryKind.CANCELLATION.getCode() ? 1 : 0);
     }
 

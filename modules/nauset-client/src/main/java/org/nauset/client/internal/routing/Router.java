@@ -180,6 +180,14 @@ public final class Router {
         }
     }
 
+    /** From protocol version 4 on, request digests replace the check. */
+    public void stopHistoryCheck() {
+        if (historyCheck != null) {
+            historyCheck.stopCheck();
+            historyCheck = null;
+        }
+    }
+
     /** The height that no entry from before the history check exceeds, or -1 until that has ended. */
     public long getHistoryEndHeight() {
         return historyCheck == null ? -1 : historyCheck.getEndHeight();
@@ -205,11 +213,16 @@ public final class Router {
         return sources.getNextOrdinal();
     }
 
-    /** Gives up the receipt at the next ordinal. */
-    public void skipOrdinal() {
-        sources.skipOrdinal();
+    /** Continues the receipts at ordinal, also after {@link #pauseReceipts}. */
+    public void restartReceipts(long ordinal) {
+        pauseReceipts();
+        sources.resumeAt(ordinal);
+    }
+
+    /** Stops the receipt streams, for an owner that cannot keep up with them. */
+    public void pauseReceipts() {
+        sources.pause();
         closeRetentionSearch();
-        openRetentionSearch();
     }
 
     /** The age of the oldest open envelope, without the time that it queued behind others; 0 if there is none. */

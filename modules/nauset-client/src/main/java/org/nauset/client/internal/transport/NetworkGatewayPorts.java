@@ -15,6 +15,7 @@ import org.nauset.client.internal.epoch.EpochFollower;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -31,8 +32,9 @@ public final class NetworkGatewayPorts implements GatewayPorts {
     private final Digest gatewayId;
     private final EventLoop eventLoop;
     private final EnvelopeSigner signer;
+    private final SecureRandom secureRandom = new SecureRandom();
     /** Validators must not be able to predict a gateway's links. */
-    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
 
     public NetworkGatewayPorts(ClientContext context, Credentials credentials) {
         this.context = context;
@@ -87,9 +89,15 @@ public final class NetworkGatewayPorts implements GatewayPorts {
     }
 
     @Override
+    public Bytes drawRequestDigest() {
+        return GatewayPorts.drawRequestDigest(secureRandom);
+    }
+
+    @Override
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
         ValidatorConnection connection = epochs.openConnection(credentials, validatorIndex, eventLoop);
-        return new GrpcGatewayConnection(context, connection, eventLoop, gatewayId, listener);
+        return new GrpcGatewayConnection(
+                context, connection, eventLoop, gatewayId, listener, () -> epochs.fetchLaterEpochs(connection));
     }
 
     @Override

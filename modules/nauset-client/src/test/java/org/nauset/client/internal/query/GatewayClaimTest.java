@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.version.ProtocolRules;
 
 final class GatewayClaimTest {
     @AutoClose
-    private final FakeCluster cluster = new FakeCluster(4, 1);
+    private final FakeCluster cluster = new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION);
 
     GatewayClaimTest() throws IOException {}
 
@@ -21,13 +28,13 @@ final class GatewayClaimTest {
         cluster.getValidator(0).contestedEndOrdinal = 1000;
         try (GatewayClaim claim =
                 GatewayClaim.acquire(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT)) {
-            assertThat(claim.isOwned(1)).isFalse();
+            assertThat(claim.isOwned(createLeaf(1))).isFalse();
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(cluster.openGateway(0), 0, 2));
 
-            assertThatThrownBy(() -> claim.confirmOwnership(0, FakeCluster.TIMEOUT))
+            assertThatThrownBy(() -> claim.confirmOwnership(createLeaf(0), FakeCluster.TIMEOUT))
                     .hasMessageContaining("another process");
-            claim.confirmOwnership(1, FakeCluster.TIMEOUT);
-            assertThat(claim.isOwned(1)).isTrue();
+            claim.confirmOwnership(createLeaf(1), FakeCluster.TIMEOUT);
+            assertThat(claim.isOwned(createLeaf(1))).isTrue();
         }
     }
 
@@ -40,9 +47,9 @@ final class GatewayClaimTest {
             FakeCluster.assertAllFinal(FakeCluster.submitPayloads(cluster.openGateway(0), 0, 1));
             cluster.getValidator(3).setBehavior(Behavior.SILENT);
 
-            claim.confirmOwnership(0, FakeCluster.TIMEOUT);
+            claim.confirmOwnership(createLeaf(0), FakeCluster.TIMEOUT);
 
-            assertThat(claim.isOwned(0)).isTrue();
+            assertThat(claim.isOwned(createLeaf(0))).isTrue();
         }
     }
 
@@ -51,19 +58,38 @@ final class GatewayClaimTest {
         cluster.getValidator(2).contestedEndOrdinal = 1;
         cluster.getValidator(3).setBehavior(Behavior.SILENT);
         try (GatewayClaim claim = acquireAndSubmit()) {
-            assertThatThrownBy(() -> claim.confirmOwnership(0, FakeCluster.TIMEOUT))
+            assertThatThrownBy(() -> claim.confirmOwnership(createLeaf(0), FakeCluster.TIMEOUT))
                     .hasMessageContaining("another process");
         }
     }
 
     @Test
-    void acceptsTheGrantsOfValidatorsThatAssignNoEntries() throws InterruptedException {
-        cluster.getValidators().forEach(validator -> validator.assignsEntries = false);
-        try (GatewayClaim claim = acquireAndSubmit()) {
-            claim.confirmOwnership(0, FakeCluster.TIMEOUT);
+    void needsNoAssignmentForAnEntryWithARequestDigest() throws InterruptedException {
+        cluster.activateSessionVersion();
+        cluster.getValidators().forEach(validator -> validator.contestedEndOrdinal = 1000);
+        try (GatewayClaim claim =
+                GatewayClaim.acquire(cluster.getContext(), cluster.getGatewayCredentials(0), FakeCluster.TIMEOUT)) {
+            EntryLeaf leaf = FakeCluster.waitForOutcome(cluster.openGateway(0).submit(FakeCluster.createPayload(0)))
+                    .receipt()
+                    .leaf();
 
-            assertThat(claim.isOwned(0)).isTrue();
+            claim.confirmOwnership(leaf, FakeCluster.TIMEOUT);
+
+            assertThat(claim.isOwned(leaf)).isTrue();
         }
+    }
+
+    private static EntryLeaf createLeaf(long ordinal) {
+        return new EntryLeaf(
+                WireFormat.V1,
+                ordinal,
+                EntryKind.INSTRUCTION,
+                0,
+                Digest.ZERO,
+                ordinal,
+                ordinal,
+                Digest.ZERO,
+                Attributes.NONE);
     }
 
     private GatewayClaim acquireAndSubmit() throws InterruptedException {

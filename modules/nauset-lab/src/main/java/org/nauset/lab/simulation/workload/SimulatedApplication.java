@@ -139,6 +139,7 @@ final class SimulatedApplication {
         return leaf.ordinal() < nextOrdinal
                 && switch (outcome.status()) {
                     case FINAL -> leaf.sequence() == sequence && leaf.kind() == EntryKind.INSTRUCTION && hasPayload;
+                    case UNDELIVERABLE -> false;
                     case CONFLICT -> leaf.sequence() == sequence && leaf.kind() == EntryKind.INSTRUCTION && !hasPayload;
                     case CANCELLED ->
                         leaf.sequence() == sequence && leaf.kind() == EntryKind.CANCELLATION && !leaf.isExpiry();

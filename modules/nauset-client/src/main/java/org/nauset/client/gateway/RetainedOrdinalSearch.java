@@ -1,0 +1,171 @@
+package org.nauset.client.gateway;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+
+/**
+ * Finds where a gateway's receipts continue after a pruned one. It bisects the ordinals at each validator, for the first that the
+ * validator delivers or has yet to assign. Of a quorum's results it takes the (f + 1)th lowest, which lies between those of two
+ * honest validators, or a lower one that a receipt proves. Only the event loop uses it.
+ */
+final class RetainedOrdinalSearch {
+    interface Listener {
+        /** @param includesRevocation true if the entry before ordinal is the gateway's revocation */
+        void handleRetainedOrdinal(long ordinal, boolean includesRevocation);
+    }
+
+    /** After a quorum has finished, the time for the other validators, which may be reading an archive. */
+    private static final long STRAGGLER_TIMEOUT_MILLIS = 5000;
+
+    private final GatewayPorts ports;
+    private final Listener listener;
+    private final Runnable eventHandler;
+    private final List<Bisection> bisections = new ArrayList<>();
+
+    /** Each validator's proof lowers one result. A liar could otherwise release its receipts one search at a time. */
+    private final BitSet followedValidators = new BitSet();
+
+    private int epoch;
+    private long prunedOrdinal;
+    /** Long.MAX_VALUE until a quorum has finished. */
+    private long deadlineMillis;
+
+    RetainedOrdinalSearch(GatewayPorts ports, Listener listener, Runnable eventHandler) {
+        this.ports = ports;
+        this.listener = listener;
+        this.eventHandler = eventHandler;
+    }
+
+    void startSearch(long ordinal) {
+        stopSearch();
+        Committee committee = ports.getCommittee();
+        epoch = committee.epoch();
+        prunedOrdinal = ordinal;
+        deadlineMillis = Long.MAX_VALUE;
+        committee.listMemberIndexes().forEach(index -> bisections.add(new Bisection(index)));
+    }
+
+    boolean isRunning() {
+        return !bisections.isEmpty();
+    }
+
+    /** Returns when to call it again. */
+    long runStep(long nowMillis) {
+        if (!isRunning()) {
+            return Long.MAX_VALUE;
+        }
+        Committee committee = ports.getCommittee();
+        if (committee.epoch() != epoch) {
+            startSearch(prunedOrdinal);
+        }
+        List<Bisection> finished = bisections.stream()
+                .filter(bisection -> bisection.isFinished)
+                .sorted(Comparator.comparingLong(bisection -> bisection.highOrdinal))
+                .toList();
+        if (finished.size() >= committee.getQuorumSize()) {
+            deadlineMillis = Math.min(deadlineMillis, nowMillis + STRAGGLER_TIMEOUT_MILLIS);
+        }
+        if (finished.size() == bisections.size() || nowMillis >= deadlineMillis) {
+            finishSearch(finished, committee.getFaultBound());
+            return nowMillis;
+        }
+        long dueMillis = deadlineMillis;
+        for (Bisection bisection : bisections) {
+            dueMillis = Math.min(dueMillis, bisection.runStep(nowMillis));
+        }
+        return dueMillis;
+    }
+
+    void stopSearch() {
+        bisections.forEach(Bisection::stopProbe);
+        bisections.clear();
+    }
+
+    /** @param finished lowest result first */
+    private void finishSearch(List<Bisection> finished, int faultBound) {
+        long commonOrdinal = finished.get(faultBound).highOrdinal;
+        Bisection lowest = bisections.stream()
+                .filter(bisection -> bisection.hasReceipt
+                        && bisection.highOrdinal < commonOrdinal
+                        && !followedValidators.get(bisection.validatorIndex))
+                .min(Comparator.comparingLong(bisection -> bisection.highOrdinal))
+                .orElse(null);
+        stopSearch();
+        if (lowest != null) {
+            followedValidators.set(lowest.validatorIndex);
+            listener.handleRetainedOrdinal(lowest.highOrdinal, false);
+            return;
+        }
+        long revokedCount = finished.stream()
+                .filter(bisection ->
+                        bisection.isRevoked && !bisection.hasReceipt && bisection.highOrdinal == commonOrdinal)
+                .count();
+        listener.handleRetainedOrdinal(commonOrdinal, revokedCount > faultBound);
+    }
+
+    private final class Bisection extends StatusProbe {
+        final int validatorIndex;
+        /** Pruned. */
+        long lowOrdinal = prunedOrdinal;
+        /** Delivered if hasReceipt, and otherwise the validator's next ordinal. */
+        long highOrdinal;
+
+        long probedOrdinal;
+        boolean hasReceipt;
+        boolean isRevoked;
+        boolean isFinished;
+
+        Bisection(int validatorIndex) {
+            super(ports, validatorIndex, eventHandler);
+            this.validatorIndex = validatorIndex;
+        }
+
+        @Override
+        void processStatus(GatewayStatus status) {
+            // Otherwise the validator lags.
+            if (status.getNextOrdinal() > lowOrdinal) {
+                highOrdinal = hasReceipt ? highOrdinal : status.getNextOrdinal();
+                isRevoked = status.getIsRevoked();
+                probeMidpoint();
+            }
+        }
+
+        @Override
+        public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
+            awaitReply().stopReceipts();
+            highOrdinal = probedOrdinal;
+            hasReceipt = true;
+            probeMidpoint();
+            eventHandler.run();
+        }
+
+        @Override
+        public void handleFailure(ClientException error) {
+            if (error.getCode() == ErrorCode.PRUNED && probedOrdinal > lowOrdinal && probedOrdinal < highOrdinal) {
+                lowOrdinal = probedOrdinal;
+                probeMidpoint();
+                eventHandler.run();
+            } else {
+                super.handleFailure(error);
+            }
+        }
+
+        private void probeMidpoint() {
+            isFinished = highOrdinal - lowOrdinal == 1;
+            if (isFinished) {
+                stopProbe();
+            } else {
+                probedOrdinal = lowOrdinal + (highOrdinal - lowOrdinal) / 2;
+                awaitReply().startReceipts(probedOrdinal);
+            }
+        }
+    }
+}

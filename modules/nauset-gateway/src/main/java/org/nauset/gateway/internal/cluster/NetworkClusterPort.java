@@ -1,0 +1,54 @@
+package org.nauset.gateway.internal.cluster;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClusterWatcher;
+import org.nauset.client.Credentials;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.SessionChannel;
+import org.nauset.gateway.internal.port.ClusterChannel;
+import org.nauset.gateway.internal.port.ClusterPort;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.genesis.Committee;
+
+/** Reaches the validators over gRPC. */
+public final class NetworkClusterPort implements ClusterPort {
+    private final ClientContext context;
+    private final Credentials credentials;
+    private final GatewaySettings settings;
+    private final ClusterWatcher watcher;
+
+    public NetworkClusterPort(ClientContext context, Credentials credentials, GatewaySettings settings) {
+        this.context = context;
+        this.credentials = credentials;
+        this.settings = settings;
+        watcher = new ClusterWatcher(context, credentials);
+    }
+
+    @Override
+    public Committee getCommittee() {
+        return context.getCommittee();
+    }
+
+    @Override
+    public @Nullable BlockHeader getVerifiedHeader() {
+        return watcher.getVerifiedHeader();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmCommittee() {
+        return watcher.confirmCommittee();
+    }
+
+    @Override
+    public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
+        return new ClientClusterChannel(
+                listener -> SessionChannel.open(context, credentials, settings, fromOrdinal, listener), wakeUpHandler);
+    }
+
+    @Override
+    public void close() {
+        watcher.close();
+    }
+}

@@ -124,7 +124,7 @@ class StoredReleaseTest {
 
         assertThatThrownBy(
                         () -> Validator.start(config, ValidatorExtensions.NONE).close())
-                .isInstanceOf(ConfigException.class)
+                .hasCauseInstanceOf(ConfigException.class)
                 .hasMessageContainingAll("protocol_version=2", "release 0.3.0", "activate protocol version 3");
         assertThat(readFiles()).isEqualTo(files);
     }

@@ -39,6 +39,8 @@ class SeededRunTest {
                         "snapshot_installs",
                         "fences",
                         "epoch_boundaries",
+                        "version_activations",
+                        "upgraded_validators",
                         "cancellations",
                         "power_losses_in_changes",
                         "machine_losses",

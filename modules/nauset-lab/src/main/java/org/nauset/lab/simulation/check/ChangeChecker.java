@@ -110,6 +110,10 @@ public final class ChangeChecker {
         if (change.phase() != ChangeState.Phase.COMPLETE) {
             return false;
         }
+        if (change.getStart().proposal().committee().protocolVersion()
+                > getCommittee().protocolVersion()) {
+            context.coverage().incrementCount("version_activations");
+        }
         epochs = epochs.append(
                 EpochProof.create(
                         change.getStart(),

@@ -207,7 +207,9 @@ public final class Adversary {
         return switch (fault.action()) {
             case FORK -> new ForkBehavior(context, fault.conflictingUnitCount());
             case FORK_BOMB -> new ForkBombBehavior(context, listCommitteeIndexes(fault), fault.conflictingUnitCount());
-            case WITHHOLD -> new WithholdBehavior(context);
+            case WITHHOLD -> new WithholdBehavior(context, fault);
+ case WITHHOLD_ATTESTATIONS -> new WithholdAttestationsBehavior(context);
+ case FORK_PER_PEER -> new ForkPerPeerBehavior(context);
             case SPLIT_VOTES -> new SplitVotesBehavior(context, listCommitteeIndexes(fault));
             case CENSOR -> new CensorBehavior();
             case FORGE -> new ForgeBehavior(context);
@@ -215,6 +217,7 @@ public final class Adversary {
             case FLOOD -> new FloodBehavior(context);
             case FLOOD_INSTRUCTIONS -> SignatureFloodBehavior.createInstructionFlood(context, member);
             case FLOOD_ENROLMENTS -> SignatureFloodBehavior.createEnrolmentFlood(context, member);
+case FLOOD_FULL_UNITS -> SignatureFloodBehavior.createFullUnitFlood(context, member);
             case SILENT_RELAY -> new SilentRelayBehavior(context);
             case SLOW_SERVICE -> new SlowServiceBehavior(context, fault, faultTimeSeconds);
             case FORGED_COPIES -> new ForgedCopiesBehavior(context);

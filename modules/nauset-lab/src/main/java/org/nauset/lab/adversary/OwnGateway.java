@@ -40,9 +40,13 @@ final class OwnGateway {
     }
 
     Envelope signEmptyInstruction(long sequence) {
+        return signInstruction(sequence, Bytes.EMPTY);
+    }
+
+    Envelope signInstruction(long sequence, Bytes payload) {
         EnvelopeHeader header =
                 new EnvelopeHeader(format, EntryKind.INSTRUCTION, /* isOrdered= */ false, identity.computeId());
-        return reportEnvelope(Envelope.createUnsigned(header, sequence, List.of(Bytes.EMPTY), List.of())
+        return reportEnvelope(Envelope.createUnsigned(header, sequence, List.of(payload), List.of())
                 .copyWithSignature(signingContext, key));
     }
 

@@ -1,5 +1,7 @@
 package org.nauset.lab.adversary;
 
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.unit.UnitPayload;
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import java.util.List;
@@ -23,6 +25,18 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
 
     /** The empty instructions are beyond the sequence window, so they never become final and cost what new ones would. */
     static ByzantineBehavior createInstructionFlood(AdversaryContext context, MemberAccess member) {
+        return createPayloadFlood(context, member, 0);
+    }
+
+    /** Like {@link #createInstructionFlood}, with payloads that also fill max_unit_bytes. */
+    static ByzantineBehavior createFullUnitFlood(AdversaryContext context, MemberAccess member) {
+        ProtocolParameters parameters = context.cluster().getParameters();
+        int emptyBytes = UnitPayload.getFramedBytes(new OwnGateway(context, member, -1).signInstruction(parameters.sequenceWindow(), Bytes.EMPTY));
+        return createPayloadFlood(context, member, Math.clamp(parameters.maxUnitBytes() / (parameters.maxUnitEnvelopes() + 1L) - emptyBytes, 0, parameters.maxPayloadBytes()));
+    }
+
+    private static ByzantineBehavior createPayloadFlood(AdversaryContext context, MemberAccess member, int payloadBytes) {
+        Bytes payload = Bytes.wrap(new byte[payloadBytes]);
         ProtocolParameters parameters = context.cluster().getParameters();
         OwnGateway gateway = new OwnGateway(context, member, -1);
         return new SignatureFloodBehavior(
@@ -30,7 +44,7 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
                 () -> IntStream.range(0, parameters.maxUnitEnvelopes())
                         .mapToObj(index -> index == 0
                                 ? gateway.signEnrolment()
-                                : gateway.signEmptyInstruction((long) parameters.sequenceWindow() + index))
+                                : gateway.signInstruction((long) parameters.sequenceWindow() + index, payload))
                         .toList());
     }
 

@@ -1,5 +1,6 @@
 package org.nauset.lab.adversary;
 
+import org.nauset.lab.scenario.Fault;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,19 +10,21 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.unit.Unit;
 
-/** Sends each own unit to the colluders and three honest peers only, and gives honest peers no shares or attestations. */
+/** Sends each own unit to the colluders and a few honest peers only, and gives honest peers no shares or attestations. */
 final class WithholdBehavior implements ByzantineBehavior {
-    private static final int RECIPIENT_COUNT = 3;
     /** Recipients that get every unit for this long see no gap, and so link the units. */
     private static final int RECIPIENT_ROUNDS = 64;
 
     private final AdversaryContext context;
     private final List<Integer> honestPeers;
+    private final int recipientCount;
     private long nextShuffleRound;
 
-    WithholdBehavior(AdversaryContext context) {
+    WithholdBehavior(AdversaryContext context, Fault fault) {
         this.context = context;
         honestPeers = new ArrayList<>(context.listHonestPeers());
+ recipientCount = fault.countRecipients(honestPeers.size());
+ nextShuffleRound = fault.sharesRecipients() ? Long.MAX_VALUE : 0;
     }
 
     @Override
@@ -32,7 +35,7 @@ final class WithholdBehavior implements ByzantineBehavior {
             Collections.shuffle(honestPeers, context.random());
         }
         boolean isWithheld = message instanceof UnitMessage
-                ? honestPeers.indexOf(peer) >= Math.min(RECIPIENT_COUNT, honestPeers.size() / 2)
+                ? honestPeers.indexOf(peer) >= recipientCount
                 : message instanceof CheckpointShare || message instanceof Attestation;
         if (context.isColluder(peer) || !isWithheld) {
             sender.sendMessage(peer, message);

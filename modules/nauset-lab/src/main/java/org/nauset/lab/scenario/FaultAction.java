@@ -40,6 +40,9 @@ public enum FaultAction {
     ALTERNATE_ENROLMENTS(Category.LYING),
     FLOOD_INSTRUCTIONS(Category.LYING),
     FLOOD_ENROLMENTS(Category.LYING),
+    FLOOD_FULL_UNITS(Category.LYING),
+    FORK_PER_PEER(Category.LYING),
+    WITHHOLD_ATTESTATIONS(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */
@@ -70,7 +73,7 @@ public enum FaultAction {
 
     /** Returns whether the liar enrols gateways that the genesis does not list. */
     public boolean enrolsGateways() {
-        return this == ALTERNATE_ENROLMENTS || floodsSignatures();
+        return this == ALTERNATE_ENROLMENTS || this == FLOOD_FULL_UNITS || floodsSignatures();
     }
 
     /** Returns whether the validator has no process while the fault is active. */

@@ -38,7 +38,8 @@ public final class ScenarioFile {
     private static final String FAULT_DEFAULTS = """
             {"at_seconds": 0, "until_seconds": %s, "validators": [], "peers": [], "gateways": [],
              "conflicting_unit_count": 2, "loss_percent": 1, "delay_ms": 200, "skew_ms": 3600000,
-             "rollback_seconds": 5, "core_count": 2, "added_count": 0, "removed_validators": []}
+             "rollback_seconds": 5, "core_count": 2, "added_count": 0, "removed_validators": [], "recipient_count": 0,
+             "shares_recipients": false}
             """.formatted(Fault.NO_END_SECONDS);
 
     private ScenarioFile() {}

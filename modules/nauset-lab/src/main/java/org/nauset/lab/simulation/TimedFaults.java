@@ -44,6 +44,12 @@ final class TimedFaults {
     @Option(names = "--one-lie-each", description = "The liars take the actions in turn, instead of all at once.")
     private boolean assignsOneLieEach;
 
+    @Option(names = "--recipient-count", description = "The recipient_count of each --lie.")
+    private int recipientCount;
+
+    @Option(names = "--shares-recipients", description = "Sets shares_recipients for each --lie.")
+    private boolean sharesRecipients;
+
     @Option(
             names = "--lies-from",
             paramLabel = "FILE",
@@ -108,21 +114,7 @@ final class TimedFaults {
         double offsetSeconds =
                 faultSeconds - lies.stream().mapToDouble(Fault::atSeconds).min().orElse(0);
         return lies.stream()
-                .map(lie -> new Fault(
-                        lie.atSeconds() + offsetSeconds,
-                        lie.hasEnd() ? lie.untilSeconds() + offsetSeconds : Fault.NO_END_SECONDS,
-                        lie.action(),
-                        lie.validators(),
-                        lie.peers(),
-                        lie.gateways(),
-                        lie.conflictingUnitCount(),
-                        lie.lossPercent(),
-                        lie.delayMs(),
-                        lie.skewMs(),
-                        lie.rollbackSeconds(),
-                        lie.coreCount(),
-                        0,
-                        List.of()))
+                .map(lie -> lie.withOffset(offsetSeconds))
                 .toList();
     }
 
@@ -132,7 +124,7 @@ final class TimedFaults {
                 .mapToObj(liars::get)
                 .toList();
         return Fault.createLie(
-                faultSeconds, Fault.NO_END_SECONDS, lyingActions.get(actionIndex), performers, CONFLICTING_UNIT_COUNT);
+                faultSeconds, Fault.NO_END_SECONDS, lyingActions.get(actionIndex), performers, CONFLICTING_UNIT_COUNT).withRecipients(recipientCount, sharesRecipients);
     }
 
     private List<SimulatedValidator> selectValidators(SimulatedCluster cluster, Network network, int count) {

@@ -69,6 +69,9 @@ final class TimedRun {
     @Option(names = "--payload-bytes", description = "The size of each instruction.")
     private int payloadBytes;
 
+    @Option(names = "--busy-percent", description = "The part of the load that goes to one validator, besides its share.")
+    private double busyPercent;
+
     @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
     private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
 
@@ -173,7 +176,7 @@ final class TimedRun {
                 settledTotals = ClusterTotals.readTotals(cluster, submitters);
             }
             boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
-            SimulatedValidator validator = context.random().drawElement(submitters);
+            SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100) ? submitters.getFirst() : context.random().drawElement(submitters);
             if (validator.isPaused()) {
                 continue;
             }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.acknowledgement.AcknowledgementHandler;
 import org.nauset.consensus.block.BatchLimit;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.block.ReplicatedState;
@@ -30,6 +31,7 @@ import org.nauset.consensus.fetch.UnitFetcher;
 import org.nauset.consensus.fork.ForkHandler;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
+import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.AlertShare;
@@ -113,6 +115,7 @@ public final class ConsensusCore implements EpochCore {
     private final Beacon beacon;
     private final Orderer orderer;
     private final EnvelopeVerification verification;
+    private final AcknowledgementHandler acknowledgements;
     private final BlockChain chain;
     private final SigningState signing;
     private final RecoveryProtocol recovery;
@@ -155,8 +158,16 @@ public final class ConsensusCore implements EpochCore {
         beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
         orderer =
                 new Orderer(validatorCount, committee.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
+        acknowledgements =
+                new AcknowledgementHandler(context, graph, state.getHistory(), new AcknowledgementCallbacks());
         verification = new EnvelopeVerification(
-                committee, settings, graph, state.getLedger().getRegistry(), context.outbox(), ports);
+                committee,
+                settings,
+                graph,
+                state.getLedger().getRegistry(),
+                context.outbox(),
+                ports,
+                acknowledgements::acknowledgeUnit);
         chain = new BlockChain(context, state, graph, verification, shareOffenders, new ChainListener());
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
@@ -169,7 +180,8 @@ public final class ConsensusCore implements EpochCore {
                 context,
                 graph,
                 resolver,
-                new ParentSelector(context, graph, this::isFaulty),
+                new ParentSelector(context, graph, acknowledgements.getLinkableUnits(), this::isFaulty),
+                acknowledgements.getWindows(),
                 signing,
                 witness,
                 ownEnvelopes,
@@ -219,6 +231,7 @@ public final class ConsensusCore implements EpochCore {
     @Override
     public void handlePeerConnected(int peer) {
         statusExchange.handlePeerConnected(peer);
+        acknowledgements.handlePeerConnected(peer);
         recovery.handlePeerConnected(peer);
         historyReports.handlePeerConnected(peer);
         maintenance.handlePeerConnected(peer);
@@ -250,6 +263,7 @@ public final class ConsensusCore implements EpochCore {
             case CheckpointShare share -> chain.handleShare(peer, share);
             case Attestation attestation ->
                 verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
+            case Acknowledgement acknowledgement -> acknowledgements.handleAcknowledgement(peer, acknowledgement);
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
                 forks.observeKnownForkers(peer, status.knownForkers());
@@ -288,6 +302,7 @@ public final class ConsensusCore implements EpochCore {
             admission.retryPendingUnits();
         }
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());
+        acknowledgements.runStep();
         if (canCreateUnit()) {
             deadlineMillis = Math.min(
                     deadlineMillis,
@@ -314,6 +329,7 @@ public final class ConsensusCore implements EpochCore {
         boolean isFlushing = context.outbox().flushIfDue();
         if (isFlushing) {
             verification.sendAttestations();
+            acknowledgements.sendAcknowledgements();
         }
         deadlineMillis = Math.min(deadlineMillis, statusExchange.sendStatusesIfDue(isFlushing));
         return Math.min(deadlineMillis, context.outbox().getDeadlineMillis());
@@ -369,6 +385,7 @@ public final class ConsensusCore implements EpochCore {
                         .mapToObj(graph::getNewestRound)
                         .toList(),
                 forks.copyForkers().stream().boxed().toList(),
+                acknowledgements.countSuspectedCreators(),
                 graph.getUnitCount(),
                 pendingUnits.getTotalBytes(),
                 fetcher.getRequestCount(),
@@ -442,6 +459,26 @@ public final class ConsensusCore implements EpochCore {
         }
     }
 
+    private final class AcknowledgementCallbacks implements AcknowledgementHandler.Callbacks {
+        @Override
+        public long getClusterHeight() {
+            return peerHeights.getClusterHeight();
+        }
+
+        @Override
+        public void handleQuorum(UnitReference unit) {
+            verification.waiveOwnCheck(unit);
+        }
+
+        /** A unit that is relayed earlier may never be linked, and would use the subscriber's link and this relay's window. */
+        @Override
+        public void handleLinkableUnit(AdmittedUnit unit) {
+            if (!forks.isMuted(unit.getReference().creator())) {
+                fetchServer.forwardUnit(unit);
+            }
+        }
+    }
+
     private final class AdmissionListener implements UnitAdmission.Listener {
         @Override
         public void handleForkProof(ForkProof proof) {
@@ -459,22 +496,26 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
+        public boolean hasWindowCapacity(int peer, VerifiedUnit unit) {
+            return acknowledgements.hasWindowCapacity(peer, unit);
+        }
+
+        @Override
         public void handleAdmittedUnit(AdmittedUnit unit) {
             UnitHeader header = unit.getHeader();
             fetcher.handleAdmittedUnit(unit);
             forks.handleAdmittedUnit(unit);
-            if (!forks.isMuted(header.creator())) {
-                fetchServer.forwardUnit(unit);
-            }
             beacon.addShare(header);
             orderer.addUnit(
                     new BatchUnit(unit.getReference(), header.timestampMillis(), header.strongParentCreators()),
                     unit.getStrongParentDigests(),
                     header.weakParents());
-            if (!forks.isMuted(header.creator())
+            boolean isCheckable = !forks.isMuted(header.creator())
                     && !state.getHistory().isOrdered(unit.getReference())
-                    && synchronizer.shouldAttest()) {
-                verification.handleAdmittedUnit(unit);
+                    && synchronizer.shouldAttest();
+            boolean needsOwnCheck = acknowledgements.handleAdmittedUnit(unit, isCheckable);
+            if (isCheckable) {
+                verification.handleAdmittedUnit(unit, needsOwnCheck);
                 load.recordUnit(
                         header.creator(), unit.getEnvelopeCount(), unit.getInstructionCount(), unit.getPayloadBytes());
             }
@@ -523,6 +564,7 @@ public final class ConsensusCore implements EpochCore {
             long floor = graph.getFloor();
             ports.store()
                     .setFloor(floor, Math.min(peerHeights.getReplicatedHeight(), syncServer.getLowestLeasedHeight()));
+            acknowledgements.pruneBelowFloor();
             state.getHistory().pruneBelow(floor);
             orderer.pruneBelow(floor);
             beacon.pruneDecided(chain.getDecidedHeight());

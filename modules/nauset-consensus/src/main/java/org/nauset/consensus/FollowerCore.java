@@ -76,8 +76,8 @@ public final class FollowerCore implements EpochCore {
         state = new ReplicatedState(cluster.getEpoch(), ledger);
         // The DAG stays empty.
         graph = new UnitGraph(committee, state.getHistory(), ports.store(), 0);
-        EnvelopeVerification verification =
-                new EnvelopeVerification(committee, settings, graph, ledger.getRegistry(), context.outbox(), ports);
+        EnvelopeVerification verification = new EnvelopeVerification(
+                committee, settings, graph, ledger.getRegistry(), context.outbox(), ports, _ -> {});
         chain = earlierChain != null
                 ? earlierChain
                 : new BlockChain(context, state, graph, verification, new BitSet(), new ChainListener());
@@ -181,6 +181,7 @@ public final class FollowerCore implements EpochCore {
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 zeros,
                 List.of(),
+                0,
                 0,
                 0,
                 0,

@@ -36,7 +36,12 @@ public final class PeerOutbox {
 
     /** Makes {@link #flushIfDue} return true within delayMillis. */
     public void requestFlush(long delayMillis) {
-        deadlineMillis = Math.min(deadlineMillis, clock.getMonotonicMillis() + Math.max(minDelayMillis, delayMillis));
+        requestUrgentFlush(Math.max(minDelayMillis, delayMillis));
+    }
+
+    /** Like {@link #requestFlush}, but ignores {@link #setMinDelay}. */
+    public void requestUrgentFlush(long delayMillis) {
+        deadlineMillis = Math.min(deadlineMillis, clock.getMonotonicMillis() + delayMillis);
     }
 
     /** Returns true if this step sends packets to every peer, so that further messages cost no packet. */

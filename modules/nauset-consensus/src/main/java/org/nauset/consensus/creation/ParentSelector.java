@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.acknowledgement.LinkableUnits;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
@@ -15,7 +16,7 @@ import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * Chooses the parents of a new unit. Any quorum of strong parents is safe, so the choice is a local policy. It avoids
+ * Chooses a new unit's parents among the linkable units. Any quorum of strong parents is safe, so the choice is a local policy. It avoids
  * the units of creators that are proven faulty, because one link orders their whole unverified chain. A unit that another
  * creator has linked is not avoided: it will be ordered anyway, and that creator may have skipped the unit's round.
  */
@@ -25,6 +26,7 @@ public final class ParentSelector {
 
     private final CoreContext context;
     private final UnitGraph graph;
+    private final LinkableUnits linkableUnits;
     /** True for a creator that is proven faulty. */
     private final IntPredicate isFaulty;
     /** By creator, the highest round that an own unit has linked. */
@@ -34,13 +36,18 @@ public final class ParentSelector {
     /** When the wait for the next own unit ends, even if peers complete further rounds; Long.MAX_VALUE until it starts. */
     private long deadlineMillis = Long.MAX_VALUE;
 
-    public ParentSelector(CoreContext context, UnitGraph graph, IntPredicate isFaulty) {
+    public ParentSelector(CoreContext context, UnitGraph graph, LinkableUnits linkableUnits, IntPredicate isFaulty) {
 
         quorumSize = context.cluster().getCommittee().getQuorumSize();
         this.context = context;
         this.graph = graph;
+        this.linkableUnits = linkableUnits;
         this.isFaulty = isFaulty;
         linkedRounds = new long[context.getValidatorCount()];
+    }
+
+    long getQuorumRound() {
+        return linkableUnits.getQuorumRound();
     }
 
     /**
@@ -48,7 +55,7 @@ public final class ParentSelector {
      * quorum. Faulty creators can complete a quorum that still needs the own unit to become a preferred one.
      */
     long selectParentRound(long lastSignedRound) {
-        long round = graph.getQuorumRound();
+        long round = getQuorumRound();
         return round > Math.max(lastSignedRound, graph.getCertifiedHeight() + 1)
                         && listPreferredUnits(round).size() < quorumSize
                         && listPreferredUnits(round - 1).size() >= quorumSize
@@ -116,7 +123,7 @@ public final class ParentSelector {
     private List<SignedHeader> listUnits(long round, IntPredicate creatorFilter) {
         return IntStream.range(0, linkedRounds.length)
                 .filter(creatorFilter)
-                .mapToObj(creator -> graph.findFirstUnit(round, creator))
+                .mapToObj(creator -> linkableUnits.findParent(round, creator))
                 .filter(Objects::nonNull)
                 .map(AdmittedUnit::getSignedHeader)
                 .toList();
@@ -124,7 +131,7 @@ public final class ParentSelector {
 
     private @Nullable AdmittedUnit findNewestUnit(int creator, long lowestRound, long highestRound) {
         for (long round = Math.min(highestRound, graph.getNewestRound(creator)); round >= lowestRound; round--) {
-            AdmittedUnit unit = graph.findFirstUnit(round, creator);
+            AdmittedUnit unit = linkableUnits.findParent(round, creator);
             if (unit != null) {
                 return unit;
             }

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.acknowledgement.SenderWindows;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
@@ -60,6 +61,7 @@ public final class UnitCreator {
     private final UnitGraph graph;
     private final ParentResolver resolver;
     private final ParentSelector parentSelector;
+    private final SenderWindows windows;
     private final SigningState signing;
     private final SigningWitness witness;
     private final OwnEnvelopes ownEnvelopes;
@@ -78,6 +80,7 @@ public final class UnitCreator {
             UnitGraph graph,
             ParentResolver resolver,
             ParentSelector parentSelector,
+            SenderWindows windows,
             SigningState signing,
             SigningWitness witness,
             OwnEnvelopes ownEnvelopes,
@@ -89,6 +92,7 @@ public final class UnitCreator {
         this.graph = graph;
         this.resolver = resolver;
         this.parentSelector = parentSelector;
+        this.windows = windows;
         this.signing = signing;
         this.witness = witness;
         this.ownEnvelopes = ownEnvelopes;
@@ -102,7 +106,7 @@ public final class UnitCreator {
 
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
     public long createUnitIfDue(long uncertifiedCount, int uncheckedCount, BooleanSupplier signingPermission) {
-        long quorumRound = graph.getQuorumRound();
+        long quorumRound = parentSelector.getQuorumRound();
         boolean isBehindCheckpoint =
                 graph.getCertifiedHeight() > graph.getStartRound() && quorumRound <= graph.getCertifiedHeight();
         if (isSyncing || quorumRound < signing.getLastRound() || isBehindCheckpoint) {
@@ -185,7 +189,7 @@ public final class UnitCreator {
         // So does a root of nonces, because gateways get that unit and must not see other gateways' payloads.
         Digest nonceRoot =
                 record == null && !needsClock ? context.ports().envelopes().takeNonceRoot() : null;
-        boolean isHolding = record != null || nonceRoot != null || needsClock;
+        boolean isHolding = windows.isOwnWindowFull() || record != null || nonceRoot != null || needsClock;
         List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, isHolding);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {

@@ -42,6 +42,9 @@ public final class UnitAdmission {
 
         Permission getPermission(UnitReference reference);
 
+        /** False drops the copy of unit that peer has sent. It is fetched again if a pending unit needs it. */
+        boolean hasWindowCapacity(int peer, VerifiedUnit unit);
+
         void handleAdmittedUnit(AdmittedUnit unit);
     }
 
@@ -85,7 +88,7 @@ public final class UnitAdmission {
             return false;
         }
         detectFork(unit.unit().signedHeader());
-        if (graph.isSatisfied(reference)) {
+        if (graph.isSatisfied(reference) || !listener.hasWindowCapacity(peer, unit)) {
             return false;
         }
         listener.requestPermission(peer, reference);
@@ -233,7 +236,8 @@ public final class UnitAdmission {
             return;
         }
         pendingUnits.removeUnit(pending);
-        if (!graph.isSatisfied(pending.getReference())) {
+        if (!graph.isSatisfied(pending.getReference())
+                && listener.hasWindowCapacity(pending.sourcePeer, pending.unit)) {
             List<UnitReference> hints = resolver.computeParentHints(pending.getHeader(), pending.strongParentDigests);
             addToGraph(
                     pending.unit,

@@ -44,6 +44,7 @@ public final class MessageVerifier {
             }
             case FetchReply reply -> checkIndex(reply.anchor().creator());
             case Attestation attestation -> attestation.units().forEach(unit -> checkIndex(unit.creator()));
+            case Acknowledgement acknowledgement -> acknowledgement.items().forEach(item -> checkIndex(item.creator()));
             case RecoveryRequest request -> verifyClaim(request.claim());
             case RecoveryReply reply -> {
                 verifyClaim(reply.claim());

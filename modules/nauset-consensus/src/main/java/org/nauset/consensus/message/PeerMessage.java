@@ -15,6 +15,7 @@ public sealed interface PeerMessage
                 FetchReply,
                 CheckpointShare,
                 Attestation,
+                Acknowledgement,
                 PeerStatus,
                 RecoveryRequest,
                 RecoveryReply,
@@ -74,7 +75,8 @@ public sealed interface PeerMessage
         RESHARING_RECORD(ResharingMessage::read, true),
         /** The bodies of RECOVERY_REQUEST and RECOVERY_REPLY, followed by a {@link SigningClaim} or a request's extension. */
         CLAIM_REQUEST(RecoveryRequest::readWithClaim, false),
-        CLAIM_REPLY(RecoveryReply::readWithClaim, false);
+        CLAIM_REPLY(RecoveryReply::readWithClaim, false),
+        ACKNOWLEDGEMENT(Acknowledgement::read, false, PeerVersion.V4);
 
         private static final Type[] BY_CODE = values();
 

@@ -9,6 +9,7 @@ import java.util.List;
  * @param nextPosition the position after the last certified entry
  * @param clusterHeight a certified height that at least one honest peer has reported
  * @param newestRounds by creator, the highest round of an admitted or ordered unit
+ * @param suspectedCreatorCount the creators whose units all need acknowledgements, because f + 1 validators have fetched one
  * @param retainedUnitCount the admitted units in memory
  * @param verifiedSignatureCount the envelope signatures that this validator has checked for other validators' units
  * @param coinDecisionCount the candidates decided with the coin
@@ -27,6 +28,7 @@ public record CoreStatus(
         long millisSinceCheckpoint,
         List<Long> newestRounds,
         List<Integer> mutedValidators,
+        int suspectedCreatorCount,
         int retainedUnitCount,
         long pendingBytes,
         long fetchRequestCount,
@@ -62,6 +64,7 @@ public record CoreStatus(
                 newMillisSinceCheckpoint,
                 newestRounds,
                 mutedValidators,
+                suspectedCreatorCount,
                 retainedUnitCount,
                 pendingBytes,
                 fetchRequestCount,

@@ -9,9 +9,14 @@ public interface ParentOverride {
     ParentOverride NONE = (admitted, selected) -> selected;
 
     /**
-     * @param admitted one admitted unit per creator of the previous round
+     * @param admitted one linkable unit per creator of the previous round
      * @param selected the core's choice among them, or an empty list if it would wait
      * @return a quorum of admitted, or an empty list to be asked again after the next input or timer tick
      */
     List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected);
+
+    /** True only in the lab: the validator treats every unit as light, and its own units have no window. */
+    default boolean ignoresAcknowledgements() {
+        return false;
+    }
 }

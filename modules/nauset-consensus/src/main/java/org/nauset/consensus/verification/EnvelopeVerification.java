@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.consensus.context.PeerOutbox;
@@ -37,6 +38,8 @@ public final class EnvelopeVerification {
     private static final int TASK_ENVELOPE_COUNT = 64;
     /** Enough to keep the workers busy; the rest waits here, where attestations can still cancel it. */
     private static final int MAX_OPEN_TASK_COUNT = 16;
+    /** A task of a heavy pass starts only below this count, so that it delays other checks by few tasks. */
+    private static final int MAX_OPEN_HEAVY_TASK_COUNT = 4;
     /** About a quarter of a second of one core. Above it, rounds slow to the speed of verification. */
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
     /** Obsolete envelopes need no check, but are parsed and stored. Each slows the rounds like this part of a check. */
@@ -61,6 +64,8 @@ public final class EnvelopeVerification {
     /** Each validator starts with other units of a round, so that their attestations cancel the rest. */
     private final Queue<UnitVerdicts> orderedQueue;
 
+    private final HeavyQueues heavyQueues;
+    private final Consumer<UnitReference> ownCheckListener;
     private final List<UnitReference> unsentAttestations = new ArrayList<>();
     private final BitSet forgers = new BitSet();
     private int assignedEnvelopeCount;
@@ -71,13 +76,16 @@ public final class EnvelopeVerification {
     private int openTaskCount;
     private long verifiedSignatureCount;
 
+    /** @param ownCheckListener receives each unit that was admitted with needsOwnCheck, when that check has ended */
     public EnvelopeVerification(
             Committee committee,
             CoreSettings settings,
             UnitGraph graph,
             ClientRegistry registry,
             PeerOutbox outbox,
-            CorePorts ports) {
+            CorePorts ports,
+            Consumer<UnitReference> ownCheckListener) {
+        this.ownCheckListener = ownCheckListener;
         this.settings = settings;
         this.graph = graph;
         this.registry = registry;
@@ -89,11 +97,12 @@ public final class EnvelopeVerification {
         orderedQueue = new PriorityQueue<>(Comparator.comparing(
                 verdicts -> verdicts.unit.getReference(),
                 Comparator.comparingLong(UnitReference::round).thenComparingInt(assignment::getOwnRank)));
+        heavyQueues = new HeavyQueues(committee.getValidatorCount(), ports.clock());
         verdictsByUnit = new SlotTable<>(committee.getValidatorCount());
     }
 
-    /** Starts checking a newly admitted unit if it is assigned to this validator. No decided batch may contain the unit. */
-    public void handleAdmittedUnit(AdmittedUnit unit) {
+    /** Starts checking a newly admitted unit if needsOwnCheck or it is assigned here. No decided batch may contain the unit. */
+    public void handleAdmittedUnit(AdmittedUnit unit, boolean needsOwnCheck) {
         int creator = unit.getReference().creator();
         if (creator == settings.validatorIndex()) {
             obsoleteCount = 0;
@@ -101,8 +110,13 @@ public final class EnvelopeVerification {
         if (unit.getEnvelopeCount() == 0) {
             return;
         }
-        UnitVerdicts verdicts = getVerdicts(unit);
+        UnitVerdicts verdicts = needsOwnCheck ? createVerdicts(unit) : getVerdicts(unit);
         int skippedCount = skipObsoleteEnvelopes(verdicts);
+        if (needsOwnCheck) {
+            verdicts.isHeavyPass = true;
+            verdicts.needsOwnCheck = true;
+            enqueueUnit(verdicts, heavyQueues.getQueue(verdicts));
+        }
         // A proven forger's units are not linked, so they must not slow the rounds.
         if (forgers.get(creator)) {
             return;
@@ -110,7 +124,10 @@ public final class EnvelopeVerification {
         obsoleteCount = Math.min(obsoleteCount + skippedCount, MAX_OBSOLETE_COUNT);
         boolean isAssigned = !settings.tuning().sharesVerification()
                 || assignment.selectVerifiers(unit.getReference()).get(settings.validatorIndex());
-        if (isAssigned && !verdicts.isAllValid() && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
+        if (isAssigned
+                && !needsOwnCheck
+                && !verdicts.isAllValid()
+                && assignedEnvelopeCount < 4 * BACKLOG_ENVELOPE_COUNT) {
             verdicts.isAssigned = true;
             assignedEnvelopeCount += unit.getEnvelopeCount();
             enqueueUnit(verdicts, assignedQueue);
@@ -138,9 +155,20 @@ public final class EnvelopeVerification {
                     && unit.round() <= reachedRound + ATTESTATION_ROUNDS) {
                 assignment.recordActivity(peer, nowMillis);
                 UnitVerdicts verdicts = attestations.addAttestation(peer, unit) ? findVerdicts(unit) : null;
-                if (verdicts != null && !verdicts.isAllValid()) {
+                if (verdicts != null && !verdicts.needsOwnCheck) {
                     verdicts.markAllValid();
                 }
+            }
+        }
+    }
+
+    /** Lets attestations end the heavy pass of unit, whose acknowledgement no longer waits for it. */
+    public void waiveOwnCheck(UnitReference unit) {
+        UnitVerdicts verdicts = findVerdicts(unit);
+        if (verdicts != null && verdicts.needsOwnCheck) {
+            verdicts.needsOwnCheck = false;
+            if (attestations.isAttested(unit)) {
+                verdicts.markAllValid();
             }
         }
     }
@@ -148,6 +176,11 @@ public final class EnvelopeVerification {
     /** Starts a pass over the envelopes of an ordered unit that have no verdict, after any that is running. */
     public void requireVerdicts(AdmittedUnit unit) {
         UnitVerdicts verdicts = getVerdicts(unit);
+        waiveOwnCheck(unit.getReference());
+        if (verdicts.isHeavyPass && heavyQueues.getQueue(verdicts).remove(verdicts)) {
+            verdicts.isQueued = false;
+            finishPassIfIdle(verdicts);
+        }
         if (verdicts.isAllValid() || unit.getEnvelopeCount() == 0) {
             return;
         }
@@ -156,14 +189,14 @@ public final class EnvelopeVerification {
         startOrderedPassIfIdle(verdicts);
     }
 
-    /** Assigned units go first: every other validator may be waiting for their attestations. */
     public void startTasks() {
-        while (openTaskCount < MAX_OPEN_TASK_COUNT && !(assignedQueue.isEmpty() && orderedQueue.isEmpty())) {
-            Queue<UnitVerdicts> queue = assignedQueue.isEmpty() ? orderedQueue : assignedQueue;
+        while (openTaskCount < MAX_OPEN_TASK_COUNT) {
+            Queue<UnitVerdicts> queue = selectQueue();
+            if (queue == null) {
+                return;
+            }
             UnitVerdicts verdicts = queue.element();
-            boolean isNeeded = !verdicts.isAllValid()
-                    && !verdicts.isReleased
-                    && verdicts.unit.getReference().round() >= graph.getFloor();
+            boolean isNeeded = isNeeded(verdicts);
             if (isNeeded) {
                 startTask(verdicts);
             }
@@ -221,8 +254,7 @@ public final class EnvelopeVerification {
         UnitReference reference = unit.getReference();
         UnitVerdicts verdicts = findVerdicts(reference);
         if (verdicts == null) {
-            verdicts = new UnitVerdicts(unit);
-            verdictsByUnit.addValue(reference.round(), reference.creator(), verdicts);
+            verdicts = createVerdicts(unit);
             if (attestations.isAttested(reference)) {
                 verdicts.markAllValid();
             }
@@ -250,6 +282,23 @@ public final class EnvelopeVerification {
         return skippedCount;
     }
 
+    private UnitVerdicts createVerdicts(AdmittedUnit unit) {
+        UnitVerdicts verdicts = new UnitVerdicts(unit);
+        verdictsByUnit.addValue(unit.getReference().round(), unit.getReference().creator(), verdicts);
+        return verdicts;
+    }
+
+    /** Assigned units go first: every other validator may be waiting for their attestations. */
+    private @Nullable Queue<UnitVerdicts> selectQueue() {
+        if (!assignedQueue.isEmpty()) {
+            return assignedQueue;
+        }
+        if (!orderedQueue.isEmpty()) {
+            return orderedQueue;
+        }
+        return openTaskCount < MAX_OPEN_HEAVY_TASK_COUNT ? heavyQueues.selectQueue() : null;
+    }
+
     private void startOrderedPassIfIdle(UnitVerdicts verdicts) {
         if (verdicts.needsOrderedPass && !verdicts.isBusy() && !verdicts.isAllValid()) {
             verdicts.needsOrderedPass = false;
@@ -258,10 +307,16 @@ public final class EnvelopeVerification {
     }
 
     private void enqueueUnit(UnitVerdicts verdicts, Queue<UnitVerdicts> queue) {
-        uncheckedCount += verdicts.unit.getEnvelopeCount();
+        uncheckedCount += verdicts.isHeavyPass ? 0 : verdicts.unit.getEnvelopeCount();
         verdicts.isQueued = true;
         verdicts.nextEnvelopeIndex = 0;
         queue.add(verdicts);
+    }
+
+    private boolean isNeeded(UnitVerdicts verdicts) {
+        return !verdicts.isAllValid()
+                && !verdicts.isReleased
+                && verdicts.unit.getReference().round() >= graph.getFloor();
     }
 
     private void startTask(UnitVerdicts verdicts) {
@@ -301,7 +356,7 @@ public final class EnvelopeVerification {
         for (int index = 0; index < results.length && !verdicts.isAllValid(); index++) {
             if (results[index] == Verdict.UNKNOWN_CLIENT) {
                 results[index] = registry.verifyEnvelope(envelopes.get(index));
-                checkedCount++;
+                checkedCount += results[index] == Verdict.UNKNOWN_CLIENT ? 0 : 1;
             }
         }
         return checkedCount;
@@ -311,7 +366,16 @@ public final class EnvelopeVerification {
         if (verdicts.isBusy()) {
             return;
         }
-        uncheckedCount -= verdicts.unit.getEnvelopeCount();
+        if (!verdicts.isHeavyPass) {
+            uncheckedCount -= verdicts.unit.getEnvelopeCount();
+        } else if (verdicts.needsOwnCheck && isNeeded(verdicts) && heavyQueues.scheduleRetry(verdicts)) {
+            enqueueUnit(verdicts, heavyQueues.getQueue(verdicts));
+            return;
+        } else {
+            verdicts.isHeavyPass = false;
+            waiveOwnCheck(verdicts.unit.getReference());
+            ownCheckListener.accept(verdicts.unit.getReference());
+        }
         if (verdicts.isAssigned) {
             verdicts.isAssigned = false;
             assignedEnvelopeCount -= verdicts.unit.getEnvelopeCount();

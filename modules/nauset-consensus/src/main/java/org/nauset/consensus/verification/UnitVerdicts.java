@@ -17,6 +17,10 @@ public final class UnitVerdicts {
     int openTaskCount;
     boolean isQueued;
     boolean isAssigned;
+    /** The current pass is that of a heavy unit. It uses spare capacity and paces no round. */
+    boolean isHeavyPass;
+    /** The unit's acknowledgement waits for that pass. Attestations do not end it, because liars may attest selectively. */
+    boolean needsOwnCheck;
     /** The unit is in a block, possibly a downloaded one, so its remaining checks are needless. */
     boolean isReleased;
     /** A pass that began before the unit was ordered may have lacked the keys that its batch enrols. */
@@ -51,6 +55,10 @@ public final class UnitVerdicts {
 
     void setVerdicts(int fromIndex, Verdict[] results) {
         System.arraycopy(results, 0, verdicts, fromIndex, results.length);
+    }
+
+    boolean hasUnknownClient() {
+        return Arrays.asList(verdicts).contains(Verdict.UNKNOWN_CLIENT);
     }
 
     boolean isBusy() {

@@ -67,6 +67,7 @@ class PeerMessageTest {
         assertRejected(new FetchRequest(unit, new BitSet(), List.of()), "holdings=0");
         assertRejected(new FetchReply(foreignUnit, List.of()), "validatorIndex=4");
         assertRejected(new Attestation(List.of(foreignUnit)), "validatorIndex=4");
+        assertRejected(new Acknowledgement(List.of(new Acknowledgement.Item(foreignUnit, false))), "validatorIndex=4");
         assertRejected(new Alert(0, List.of()), "alertUnitCount=0");
         assertRejected(new Alert(0, List.of(foreignUnit)), "validatorIndex=4");
         assertRejected(new Alert(0, List.of(unit, new UnitReference(1, 1, Digest.ZERO))), "alertRound=1");

@@ -58,6 +58,13 @@ public final class SampleMessages {
                 new FetchReply(samples.createReference(), samples.createList(0, 4, samples::createDigest));
             case CHECKPOINT_SHARE -> new CheckpointShare(samples.createCounter(), samples.createDigest(), share);
             case ATTESTATION -> new Attestation(samples.createList(0, 3, samples::createReference));
+            case ACKNOWLEDGEMENT ->
+                new Acknowledgement(samples.createList(
+                        0,
+                        3,
+                        () -> new Acknowledgement.Item(
+                                samples.createReference(),
+                                samples.createDigest().word0() < 0)));
             case STATUS ->
                 new PeerStatus(
                         samples.createCounter(),

@@ -19,7 +19,6 @@ import org.nauset.lab.scenario.FaultAction;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.unit.SignedHeader;
 
 /**
  * Makes one validator lie as its faults say. Deterministic, given its seed and inputs. Decorate the keys and ports
@@ -97,13 +96,7 @@ public final class Adversary {
                     ports.blockListener().handleCertifiedBlock(block);
                     behaviors.forEach(behavior -> behavior.behavior().observeBlock(block));
                 },
-                (admitted, selected) -> {
-                    List<SignedHeader> parents = ports.parentOverride().selectParents(admitted, selected);
-                    for (ByzantineBehavior behavior : listActiveBehaviors()) {
-                        parents = behavior.selectParents(admitted, parents);
-                    }
-                    return parents;
-                });
+                new LyingParentOverride(ports.parentOverride(), this::listActiveBehaviors));
     }
 
     public ClientTreatment getClientTreatment() {
@@ -208,8 +201,8 @@ public final class Adversary {
             case FORK -> new ForkBehavior(context, fault.conflictingUnitCount());
             case FORK_BOMB -> new ForkBombBehavior(context, listCommitteeIndexes(fault), fault.conflictingUnitCount());
             case WITHHOLD -> new WithholdBehavior(context, fault);
- case WITHHOLD_ATTESTATIONS -> new WithholdAttestationsBehavior(context);
- case FORK_PER_PEER -> new ForkPerPeerBehavior(context);
+            case WITHHOLD_ATTESTATIONS -> new WithholdAttestationsBehavior(context);
+            case FORK_PER_PEER -> new ForkPerPeerBehavior(context);
             case SPLIT_VOTES -> new SplitVotesBehavior(context, listCommitteeIndexes(fault));
             case CENSOR -> new CensorBehavior();
             case FORGE -> new ForgeBehavior(context);
@@ -217,7 +210,10 @@ public final class Adversary {
             case FLOOD -> new FloodBehavior(context);
             case FLOOD_INSTRUCTIONS -> SignatureFloodBehavior.createInstructionFlood(context, member);
             case FLOOD_ENROLMENTS -> SignatureFloodBehavior.createEnrolmentFlood(context, member);
-case FLOOD_FULL_UNITS -> SignatureFloodBehavior.createFullUnitFlood(context, member);
+            case FLOOD_FULL_UNITS -> SignatureFloodBehavior.createFullUnitFlood(context, member);
+            case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
+            case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);
+            case LATE_ACKNOWLEDGEMENTS -> new LateAcknowledgementsBehavior(context, fault, faultTimeSeconds);
             case SILENT_RELAY -> new SilentRelayBehavior(context);
             case SLOW_SERVICE -> new SlowServiceBehavior(context, fault, faultTimeSeconds);
             case FORGED_COPIES -> new ForgedCopiesBehavior(context);

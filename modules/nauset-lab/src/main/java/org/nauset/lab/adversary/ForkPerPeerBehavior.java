@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.nauset.consensus.message.PeerMessage;
-import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -16,6 +16,7 @@ final class ForkPerPeerBehavior implements ByzantineBehavior {
     private final AdversaryContext context;
     private final Map<Integer, UnitMessage> variantsByPeer = new HashMap<>();
     private List<UnitReference> parents = List.of();
+    private int unitCount;
 
     ForkPerPeerBehavior(AdversaryContext context) {
         this.context = context;
@@ -23,7 +24,8 @@ final class ForkPerPeerBehavior implements ByzantineBehavior {
 
     @Override
     public List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected) {
-        if (variantsByPeer.isEmpty()) {
+        // The first unit of a flood is not full.
+        if (variantsByPeer.isEmpty() && !selected.isEmpty() && unitCount++ > 0) {
             parents = admitted.stream().map(SignedHeader::getReference).toList();
         }
         return selected;
@@ -40,7 +42,15 @@ final class ForkPerPeerBehavior implements ByzantineBehavior {
         if (unit.round() < forkRound || !context.isColluder(unit.creator())) {
             sender.sendMessage(peer, message);
         } else if (unit.round() == forkRound && unit.creator() == context.ownIndex()) {
-            sender.sendMessage(peer, variantsByPeer.computeIfAbsent(peer, _ -> context.signUnit(context.ownIndex(), forkRound, parents, unitMessage.unit().payload())));
+            sender.sendMessage(
+                    peer,
+                    variantsByPeer.computeIfAbsent(
+                            peer,
+                            _ -> context.signUnit(
+                                    context.ownIndex(),
+                                    forkRound,
+                                    parents,
+                                    unitMessage.unit().payload())));
         }
     }
 }

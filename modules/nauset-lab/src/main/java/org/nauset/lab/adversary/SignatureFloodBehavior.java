@@ -1,14 +1,14 @@
 package org.nauset.lab.adversary;
 
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.unit.UnitPayload;
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.unit.UnitPayload;
 
 /** Fills every unit with the most signatures that it may hold. All are valid, and each is signed only once. */
 final class SignatureFloodBehavior implements ByzantineBehavior {
@@ -17,6 +17,7 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
 
     private final AdversaryContext context;
     private final Supplier<List<Envelope>> flood;
+    private long unitCount;
 
     private SignatureFloodBehavior(AdversaryContext context, Supplier<List<Envelope>> floodFactory) {
         this.context = context;
@@ -31,11 +32,19 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
     /** Like {@link #createInstructionFlood}, with payloads that also fill max_unit_bytes. */
     static ByzantineBehavior createFullUnitFlood(AdversaryContext context, MemberAccess member) {
         ProtocolParameters parameters = context.cluster().getParameters();
-        int emptyBytes = UnitPayload.getFramedBytes(new OwnGateway(context, member, -1).signInstruction(parameters.sequenceWindow(), Bytes.EMPTY));
-        return createPayloadFlood(context, member, Math.clamp(parameters.maxUnitBytes() / (parameters.maxUnitEnvelopes() + 1L) - emptyBytes, 0, parameters.maxPayloadBytes()));
+        int emptyBytes = UnitPayload.getFramedBytes(
+                new OwnGateway(context, member, -1).signInstruction(parameters.sequenceWindow(), Bytes.EMPTY));
+        return createPayloadFlood(
+                context,
+                member,
+                Math.clamp(
+                        parameters.maxUnitBytes() / (parameters.maxUnitEnvelopes() + 1L) - emptyBytes,
+                        0,
+                        parameters.maxPayloadBytes()));
     }
 
-    private static ByzantineBehavior createPayloadFlood(AdversaryContext context, MemberAccess member, int payloadBytes) {
+    private static ByzantineBehavior createPayloadFlood(
+            AdversaryContext context, MemberAccess member, int payloadBytes) {
         Bytes payload = Bytes.wrap(new byte[payloadBytes]);
         ProtocolParameters parameters = context.cluster().getParameters();
         OwnGateway gateway = new OwnGateway(context, member, -1);
@@ -61,6 +70,8 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
 
     @Override
     public List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
-        return context.fillUnit(Stream.concat(envelopes.stream(), flood.get().stream()));
+        // Peers postpone a heavy unit with an unknown gateway, so the first unit has only the enrolment.
+        return context.fillUnit(
+                Stream.concat(envelopes.stream(), flood.get().stream().limit(unitCount++ == 0 ? 1 : Long.MAX_VALUE)));
     }
 }

@@ -1,6 +1,5 @@
 package org.nauset.lab.adversary;
 
-import org.nauset.lab.scenario.Fault;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,6 +7,7 @@ import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.lab.scenario.Fault;
 import org.nauset.protocol.unit.Unit;
 
 /** Sends each own unit to the colluders and a few honest peers only, and gives honest peers no shares or attestations. */
@@ -23,8 +23,8 @@ final class WithholdBehavior implements ByzantineBehavior {
     WithholdBehavior(AdversaryContext context, Fault fault) {
         this.context = context;
         honestPeers = new ArrayList<>(context.listHonestPeers());
- recipientCount = fault.countRecipients(honestPeers.size());
- nextShuffleRound = fault.sharesRecipients() ? Long.MAX_VALUE : 0;
+        recipientCount = fault.countRecipients(honestPeers.size());
+        nextShuffleRound = fault.sharesRecipients() ? Long.MAX_VALUE : 0;
     }
 
     @Override

@@ -20,7 +20,7 @@ import org.nauset.protocol.genesis.Genesis;
  * @param coreCount shared_cores: how many cores the validators have together
  * @param addedCount reconfigure: how many members join, with the next indexes
  * @param removedValidators reconfigure: the members that leave
- * @param recipientCount withhold and selective_acknowledgements: see {@link #countRecipients}
+ * @param recipientCount withhold: see {@link #countRecipients}
  * @param sharesRecipients withhold: all liars choose the same recipients
  */
 public record Fault(
@@ -38,8 +38,8 @@ public record Fault(
         int coreCount,
         int addedCount,
         List<Integer> removedValidators,
- int recipientCount,
- boolean sharesRecipients) {
+        int recipientCount,
+        boolean sharesRecipients) {
 
     /** About 32 years: later than any run, and without overflow when converted to nanoseconds. */
     public static final double NO_END_SECONDS = 1e9;
@@ -93,7 +93,9 @@ public record Fault(
                 0,
                 1,
                 0,
-                List.of(), 0, false);
+                List.of(),
+                0,
+                false);
     }
 
     public Fault withRecipients(int newRecipientCount, boolean newSharesRecipients) {
@@ -107,7 +109,9 @@ public record Fault(
 
     /** How many of honestCount validators get a liar's messages. A recipientCount of 0 means 3, but at most half. */
     public int countRecipients(int honestCount) {
-        return recipientCount == 0 ? Math.min(DEFAULT_RECIPIENT_COUNT, honestCount / 2) : Math.min(recipientCount, honestCount);
+        return recipientCount == 0
+                ? Math.min(DEFAULT_RECIPIENT_COUNT, honestCount / 2)
+                : Math.min(recipientCount, honestCount);
     }
 
     public boolean hasEnd() {
@@ -119,7 +123,22 @@ public record Fault(
     }
 
     private Fault copyFault(double offsetSeconds, int newRecipientCount, boolean newSharesRecipients) {
-        return new Fault(atSeconds + offsetSeconds, hasEnd() ? untilSeconds + offsetSeconds : NO_END_SECONDS, action, validators, peers, gateways,
-            conflictingUnitCount, lossPercent, delayMs, skewMs, rollbackSeconds, coreCount, addedCount,  removedValidators, newRecipientCount, newSharesRecipients);
+        return new Fault(
+                atSeconds + offsetSeconds,
+                hasEnd() ? untilSeconds + offsetSeconds : NO_END_SECONDS,
+                action,
+                validators,
+                peers,
+                gateways,
+                conflictingUnitCount,
+                lossPercent,
+                delayMs,
+                skewMs,
+                rollbackSeconds,
+                coreCount,
+                addedCount,
+                removedValidators,
+                newRecipientCount,
+                newSharesRecipients);
     }
 }

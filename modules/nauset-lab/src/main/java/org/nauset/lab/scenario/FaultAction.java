@@ -43,6 +43,9 @@ public enum FaultAction {
     FLOOD_FULL_UNITS(Category.LYING),
     FORK_PER_PEER(Category.LYING),
     WITHHOLD_ATTESTATIONS(Category.LYING),
+    FALSE_ACKNOWLEDGEMENTS(Category.LYING),
+    SELECTIVE_ACKNOWLEDGEMENTS(Category.LYING),
+    LATE_ACKNOWLEDGEMENTS(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */

@@ -113,9 +113,7 @@ final class TimedFaults {
                 .toList();
         double offsetSeconds =
                 faultSeconds - lies.stream().mapToDouble(Fault::atSeconds).min().orElse(0);
-        return lies.stream()
-                .map(lie -> lie.withOffset(offsetSeconds))
-                .toList();
+        return lies.stream().map(lie -> lie.withOffset(offsetSeconds)).toList();
     }
 
     private Fault createLie(int actionIndex, List<Integer> liars) {
@@ -124,7 +122,12 @@ final class TimedFaults {
                 .mapToObj(liars::get)
                 .toList();
         return Fault.createLie(
-                faultSeconds, Fault.NO_END_SECONDS, lyingActions.get(actionIndex), performers, CONFLICTING_UNIT_COUNT).withRecipients(recipientCount, sharesRecipients);
+                        faultSeconds,
+                        Fault.NO_END_SECONDS,
+                        lyingActions.get(actionIndex),
+                        performers,
+                        CONFLICTING_UNIT_COUNT)
+                .withRecipients(recipientCount, sharesRecipients);
     }
 
     private List<SimulatedValidator> selectValidators(SimulatedCluster cluster, Network network, int count) {

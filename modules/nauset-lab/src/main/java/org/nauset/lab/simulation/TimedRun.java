@@ -69,11 +69,16 @@ final class TimedRun {
     @Option(names = "--payload-bytes", description = "The size of each instruction.")
     private int payloadBytes;
 
-    @Option(names = "--busy-percent", description = "The part of the load that goes to one validator, besides its share.")
+    @Option(
+            names = "--busy-percent",
+            description = "The part of the load that goes to one validator, besides its share.")
     private double busyPercent;
 
     @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
     private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
+
+    @Option(names = "--unlimited-liar-links", description = "Exempts the liars from --link-bytes-per-second.")
+    private boolean hasUnlimitedLiarLinks;
 
     @Option(
             names = "--processing-ms",
@@ -140,6 +145,11 @@ final class TimedRun {
         }
         List<SimulatedValidator> submitters = new ArrayList<>(change.scheduleChange(cluster));
         submitters.removeAll(faults.scheduleFaults(cluster, network));
+        for (SimulatedValidator liar :
+                cluster.listValidators(validator -> hasUnlimitedLiarLinks && !validator.isHonest())) {
+            cluster.getNetwork().setSendRate(liar.getIndex(), SimulatedNetwork.UNLIMITED_RATE);
+            cluster.getNetwork().setReceiveRate(liar.getIndex(), SimulatedNetwork.UNLIMITED_RATE);
+        }
         submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
         cluster.startValidators();
 
@@ -176,7 +186,9 @@ final class TimedRun {
                 settledTotals = ClusterTotals.readTotals(cluster, submitters);
             }
             boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
-            SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100) ? submitters.getFirst() : context.random().drawElement(submitters);
+            SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
+                    ? submitters.getFirst()
+                    : context.random().drawElement(submitters);
             if (validator.isPaused()) {
                 continue;
             }
@@ -205,6 +217,7 @@ final class TimedRun {
                         .overloadedCount())
                 .sum();
         ClusterTotals finalTotals = ClusterTotals.readTotals(cluster, submitters);
+        long suspicionCount = ClusterTotals.sumCounters(submitters, CoreStatus::suspectedCreatorCount);
         cluster.stopValidators();
         Map<String, Long> summary = new LinkedHashMap<>();
         summary.put("seed", seed);
@@ -230,6 +243,7 @@ final class TimedRun {
                         * verifiedSignatureCount
                         / submitters.size()
                         / Arrays.stream(nextSequences).sum());
+        summary.put("suspected_count", Math.ceilDiv(suspicionCount, submitters.size()));
         summary.put("finalized_count", latencies.getTotalCount());
         summary.put("refused_count", refusedCount);
         summary.put("unfinished_count", submittedCount - latencies.getTotalCount());

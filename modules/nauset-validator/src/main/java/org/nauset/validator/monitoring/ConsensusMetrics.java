@@ -103,6 +103,10 @@ public final class ConsensusMetrics {
                 "muted_validators",
                 "Validators with a fork proof against them.",
                 current -> current.mutedValidators().size());
+        addGauge(
+                "suspected_validators",
+                "Validators with a recent unit that f + 1 others had to fetch.",
+                CoreStatus::suspectedCreatorCount);
         addGauge("retained_units", "Admitted units in memory.", CoreStatus::retainedUnitCount);
         addGauge("pending_unit_bytes", "Size of the units that wait for a parent.", CoreStatus::pendingBytes);
         metrics.addCounter(

@@ -301,6 +301,7 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 0,
+                0,
                 List.of());
         return new ServiceStatus(core, epochs.getStatus(), List.of(1, 2), 0, 1234, isDiskNearlyFull, isDiskFull);
     }

@@ -50,6 +50,7 @@ class StatusSamplerTest {
             0,
             0,
             0,
+            0,
             List.of());
 
     private static final EpochStatus EPOCH_STATUS =

@@ -23,7 +23,10 @@ class BatchLimitTest {
     @CsvSource({"instructions, 256, 1, 256, 1", "envelopes, 2048, 512, 1, 1", "bytes, 2048, 8, 63, 1024"})
     void blockTakesEightFullUnitsAndTheCreatorRequeuesTheRest(
             String limitName, int maxUnitInstructions, int unitEnvelopeCount, int payloadCount, int payloadBytes) {
-        ScriptedCluster cluster = new ScriptedCluster(script -> script.maxUnitInstructions = maxUnitInstructions);
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.maxUnitInstructions = maxUnitInstructions;
+            script.ignoresAcknowledgements = true;
+        });
         fillHiddenUnits(cluster, unitEnvelopeCount, payloadCount, payloadBytes);
 
         cluster.stallOutput(3, -1);

@@ -81,7 +81,7 @@ class ByzantineBehaviorTest {
 
     @Test
     void alternateEnrolmentsOrdersEachEnrolmentDirectlyBeforeItsInstruction() {
-        List<Entry> entries = readEntries(startCluster(FaultAction.ALTERNATE_ENROLMENTS), 10);
+        List<Entry> entries = readEntries(startCluster(FaultAction.ALTERNATE_ENROLMENTS), 60);
         assertThat(Lists.partition(entries, 2)).hasSizeGreaterThan(1).allSatisfy(pair -> {
             assertThat(pair).extracting(Entry::kind).containsExactly(EntryKind.ENROLMENT, EntryKind.INSTRUCTION);
             assertThat(pair.getFirst().clientId()).isEqualTo(pair.getLast().clientId());

@@ -48,6 +48,9 @@ final class ClusterScript {
         protocolVersion = ProtocolRules.NEWEST_VERSION - 1;
     }
 
+    /** Every validator treats every unit as light, as it does when all creators are equally busy. */
+    boolean ignoresAcknowledgements;
+
     ProtocolParameters createParameters() {
         return new ProtocolParameters(
                 maxPayloadBytes,

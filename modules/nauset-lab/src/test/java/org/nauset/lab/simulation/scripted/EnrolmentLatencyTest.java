@@ -23,6 +23,7 @@ class EnrolmentLatencyTest {
     void unitThatAlternatesEnrolmentsAndFirstInstructionsNeedsOnePass() {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.byzantineIndexes = List.of(3);
+            script.ignoresAcknowledgements = true;
             script.timing = new ProcessTiming(0, 20_000, 0, 0);
         });
         SigningContext context = cluster.getSigningContext();

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
@@ -80,7 +79,6 @@ class FinalityLatencyTest {
 
     /** These instructions never become final, and the flooders' invented attestations displace their real ones. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseUnderAFloodOfInstructionsThatNoLiarAttests() {
         // The result depends on the units' digests, so one seed can pass by chance.
         for (seed = 1; seed <= 3; seed++) {
@@ -197,7 +195,6 @@ class FinalityLatencyTest {
         }
     }
 
-    /** An instruction without an outcome is no AssertionError, so that it cannot count as an expected failure. */
     private void assertPromisedLatency(ScriptedCluster cluster) {
         for (int count = 0; latencyMillis.getTotalCount() < submittedCount; count++) {
             Preconditions.checkState(

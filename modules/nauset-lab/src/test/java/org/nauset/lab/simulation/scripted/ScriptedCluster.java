@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.scenario.Fault;
 import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
@@ -42,6 +44,7 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.storage.StoreSettings;
@@ -49,6 +52,15 @@ import org.nauset.storage.StoreSettings;
 /** A simulated cluster, with all of the simulator's invariant checks, in which the test schedules every fault. */
 final class ScriptedCluster {
     record Delivery(int sender, int recipient, PeerMessage message) {}
+
+    private record RoundLimit(LongSupplier maxRound, boolean ignoresAcknowledgements) implements ParentOverride {
+        @Override
+        public List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected) {
+            return admitted.isEmpty() || admitted.getFirst().getReference().round() >= maxRound.getAsLong()
+                    ? List.of()
+                    : selected;
+        }
+    }
 
     private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -89,10 +101,7 @@ final class ScriptedCluster {
                                 .withRoundIntervals(50, script.idleRoundIntervalMillis),
                         script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
                         script.timingsByValidator.getOrDefault(index, script.timing),
-                        (admitted, selected) -> admitted.isEmpty()
-                                        || admitted.getFirst().getReference().round() >= roundLimits[index]
-                                ? List.of()
-                                : selected));
+                        new RoundLimit(() -> roundLimits[index], script.ignoresAcknowledgements)));
         List<Fault> lies = new ArrayList<>(script.lies);
         for (int index : script.byzantineIndexes) {
             // The lie only declares the validator dishonest to the checkers.

@@ -1,0 +1,249 @@
+package org.nauset.consensus.acknowledgement;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.nauset.consensus.collection.SlotTable;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.Acknowledgement;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.VerifiedUnit;
+import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.UnitReference;
+
+/**
+ * The core's entry point for acknowledged parents: it classifies admitted units, and counts their acknowledgements. No vote,
+ * decision or block reads this package. See docs/protocol.md#acknowledged-parents and journal/acknowledged-parents.md.
+ */
+public final class AcknowledgementHandler {
+    /** With a lower gc_depth no unit is heavy, because it could fall below the floor before its acknowledgements arrive. */
+    private static final int MIN_GC_DEPTH = 16;
+    /** After f + 1 validators have fetched a unit, its creator's units are heavy for this many heights. */
+    private static final int SUSPICION_HEIGHTS = 256;
+    /** Acknowledgements of units that are not admitted are kept up to this many rounds above the highest known one. */
+    private static final int MAX_ROUNDS_AHEAD = 24;
+    /** A validator that is further behind has missed acknowledgements, and fetches whole rounds from one peer. */
+    private static final int MAX_CURRENT_LAG_HEIGHTS = 4;
+
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    /** What acknowledging needs from the rest of the core. The constructor calls none of these. */
+    public interface Callbacks {
+        long getClusterHeight();
+
+        /** The own acknowledgement of unit no longer waits for an own check. */
+        void handleQuorum(UnitReference unit);
+
+        void handleLinkableUnit(AdmittedUnit unit);
+    }
+
+    private final CoreContext context;
+    private final Committee committee;
+    private final UnitGraph graph;
+    private final OrderingHistory history;
+    private final Callbacks callbacks;
+    private final SizeBudget byteBudget;
+    private final SizeBudget envelopeBudget;
+    private final SlotTable<UnitState> states;
+    private final EarlyAcknowledgements earlyItems;
+    private final AcknowledgementSender sender;
+    private final LinkableUnits linkableUnits;
+    private final SenderWindows windows;
+    private final long[] suspicionEndHeights;
+    /** The connected peers that cannot send acknowledgements, and so count as acknowledging every unit. */
+    private BitSet implicitAcknowledgers = new BitSet();
+
+    private long examinedHeight;
+    private long nextPollMillis = Long.MIN_VALUE;
+
+    public AcknowledgementHandler(CoreContext context, UnitGraph graph, OrderingHistory history, Callbacks callbacks) {
+        this.context = context;
+        this.graph = graph;
+        this.history = history;
+        this.callbacks = callbacks;
+        committee = context.cluster().getCommittee();
+        int validatorCount = committee.getValidatorCount();
+        byteBudget = new SizeBudget(validatorCount, committee.parameters().maxUnitBytes());
+        envelopeBudget = new SizeBudget(validatorCount, committee.parameters().maxUnitEnvelopes());
+        states = new SlotTable<>(validatorCount);
+        earlyItems = new EarlyAcknowledgements(validatorCount);
+        sender = new AcknowledgementSender(context, graph);
+        linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
+        windows = new SenderWindows(context, history);
+        suspicionEndHeights = new long[validatorCount];
+    }
+
+    /** False if unit, which peer has sent, must be dropped for now. */
+    public boolean hasWindowCapacity(int peer, VerifiedUnit unit) {
+        return windows.hasCapacity(peer, unit)
+                || callbacks.getClusterHeight() > history.getHeight() + MAX_CURRENT_LAG_HEIGHTS;
+    }
+
+    /**
+     * @param isCheckable false if this validator does not check the unit's envelopes before it is ordered
+     * @return true if the caller must check the envelopes, and then call {@link #acknowledgeUnit}
+     */
+    public boolean handleAdmittedUnit(AdmittedUnit unit, boolean isCheckable) {
+        UnitReference reference = unit.getReference();
+        int creator = reference.creator();
+        boolean hasExcessBytes = byteBudget.recordSize(creator, unit.getPayloadBytes());
+        boolean hasExcessEnvelopes = envelopeBudget.recordSize(creator, unit.getEnvelopeCount());
+        UnitSize size = new UnitSize(committee.parameters(), unit.getPayloadBytes(), unit.getEnvelopeCount());
+        boolean isHeavy = (hasExcessBytes || hasExcessEnvelopes || (isSuspected(creator) && !size.isSmall()))
+                && committee.parameters().gcDepth() >= MIN_GC_DEPTH
+                && !context.ports().parentOverride().ignoresAcknowledgements();
+        // A validator that catches up fetches every unit, which is no evidence against creator.
+        boolean isFetched = unit.getArrival().sourcePeer() != creator
+                && !size.isSmall()
+                && reference.round() > callbacks.getClusterHeight();
+        UnitState state = new UnitState(unit, size, isHeavy, isFetched);
+        states.addValue(reference.round(), creator, state);
+        windows.chargeUnit(state);
+        linkableUnits.addUnit(state);
+        earlyItems.visitItems(reference, (peer, hasFetched) -> addAcknowledger(state, peer, hasFetched));
+        updateQuorum(state);
+        boolean needsCheck =
+                isCheckable && hasExcessEnvelopes && state.awaitsQuorum() && creator != context.getOwnIndex();
+        if (!needsCheck) {
+            addOwnAcknowledgement(state);
+        }
+        return needsCheck;
+    }
+
+    public void acknowledgeUnit(UnitReference unit) {
+        UnitState state = states.findValue(unit, UnitState::getReference);
+        if (state != null) {
+            addOwnAcknowledgement(state);
+        }
+    }
+
+    /** An acknowledgement never causes a fetch: liars could then make everyone download what they sent to a few. */
+    public void handleAcknowledgement(int peer, Acknowledgement acknowledgement) {
+        long floor = graph.getFloor();
+        long reachedRound =
+                Math.max(graph.getHighestRound(), Math.min(callbacks.getClusterHeight(), graph.getCeiling()));
+        for (Acknowledgement.Item item : acknowledgement.items()) {
+            if (item.round() >= floor && item.round() <= reachedRound + MAX_ROUNDS_AHEAD) {
+                handleItem(peer, item);
+            }
+        }
+    }
+
+    public void handlePeerConnected(int peer) {
+        sender.repeatItems(peer);
+        updateImplicitAcknowledgers();
+    }
+
+    /** Call before a unit may be created. The exchange of statuses makes steps frequent enough for the repetitions. */
+    public void runStep() {
+        if (history.getHeight() != examinedHeight) {
+            examinedHeight = history.getHeight();
+            linkableUnits.retryAllUnits();
+            windows.releaseCharges();
+        }
+        if (context.getNowMillis() >= nextPollMillis) {
+            nextPollMillis = context.getNowMillis() + POLL_INTERVAL_MILLIS;
+            updateImplicitAcknowledgers();
+            sender.repeatItemsIfDue();
+        }
+    }
+
+    /** Call when packets go to every peer anyway. */
+    public void sendAcknowledgements() {
+        sender.broadcastItems();
+    }
+
+    /** Call after the graph's floor has advanced, and before the history is pruned. */
+    public void pruneBelowFloor() {
+        linkableUnits.retryAllUnits();
+        windows.releaseCharges();
+        states.removeBelow(graph.getFloor());
+        earlyItems.pruneBelow(graph.getFloor());
+    }
+
+    public LinkableUnits getLinkableUnits() {
+        return linkableUnits;
+    }
+
+    public SenderWindows getWindows() {
+        return windows;
+    }
+
+    public int countSuspectedCreators() {
+        return (int) IntStream.range(0, suspicionEndHeights.length)
+                .filter(this::isSuspected)
+                .count();
+    }
+
+    private boolean isSuspected(int creator) {
+        return history.getHeight() < suspicionEndHeights[creator];
+    }
+
+    private void handleItem(int peer, Acknowledgement.Item item) {
+        boolean isAdmitted = false;
+        for (UnitState state : states.getValues(item.round(), item.creator())) {
+            if (state.getReference().digest().word0() == item.digestPrefix()) {
+                isAdmitted = true;
+                addAcknowledger(state, peer, item.isFetched());
+            }
+        }
+        if (!isAdmitted) {
+            earlyItems.addItem(peer, item);
+        }
+    }
+
+    private void addOwnAcknowledgement(UnitState state) {
+        if (!state.acknowledgers.get(context.getOwnIndex())) {
+            sender.addUnit(state);
+            addAcknowledger(state, context.getOwnIndex(), state.isFetched);
+        }
+    }
+
+    private void addAcknowledger(UnitState state, int validator, boolean hasFetched) {
+        if (state.addAcknowledger(validator, hasFetched)) {
+            if (hasFetched && state.fetchedCount == committee.getFaultBound() + 1) {
+                suspicionEndHeights[state.getReference().creator()] = history.getHeight() + SUSPICION_HEIGHTS;
+            }
+            updateQuorum(state);
+        }
+    }
+
+    private void updateQuorum(UnitState state) {
+        if (!state.awaitsQuorum()) {
+            return;
+        }
+        BitSet acknowledgers = (BitSet) state.acknowledgers.clone();
+        acknowledgers.or(implicitAcknowledgers);
+        if (acknowledgers.cardinality() >= committee.getQuorumSize()) {
+            state.hasQuorum = true;
+            // Liars may have shown this quorum only here, so peers can still need the own acknowledgement.
+            addOwnAcknowledgement(state);
+            callbacks.handleQuorum(state.getReference());
+            linkableUnits.retryUnit(state.getReference());
+        }
+    }
+
+    private void updateImplicitAcknowledgers() {
+        if (committee.getRules().hasAcknowledgements()) {
+            return;
+        }
+        PeerNetwork network = context.ports().network();
+        BitSet peers = new BitSet();
+        for (int peer = 0; peer < committee.getValidatorCount(); peer++) {
+            peers.set(
+                    peer,
+                    peer != context.getOwnIndex()
+                            && network.getPeerVersion(peer) != PeerVersion.NOT_CONNECTED
+                            && !network.getPeerVersion(peer).supportsType(PeerMessage.Type.ACKNOWLEDGEMENT)
+                            && network.getSendCapacityBytes(peer) > 0);
+        }
+        if (!peers.equals(implicitAcknowledgers)) {
+            implicitAcknowledgers = peers;
+            states.listValues(0, Long.MAX_VALUE).forEach(this::updateQuorum);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.nauset.consensus.acknowledgement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.message.VerifiedUnit;
+import org.nauset.consensus.ordering.OrderingHistory;
+
+/**
+ * Bounds the payloads that a peer can put in this validator's log and memory without getting them ordered. Each peer has one
+ * window for its own units, and one for those that it relays, so liars cannot fill the window of an honest peer's own units. Sizes
+ * are in full units.
+ */
+public final class SenderWindows {
+    private static final int WINDOW_SIZE = 8;
+    /** Lower, so that a peer to which acknowledgements travel longer does not drop an own unit. */
+    private static final int OWN_WINDOW_SIZE = 6;
+    /** A unit that is still unordered this many heights after its admission is probably not linked, whatever its acknowledgements. */
+    private static final int MAX_ORDERING_HEIGHTS = 16;
+    /** A full window still admits one unit at this interval, so it can delay rounds but never stop them. */
+    private static final long FULL_WINDOW_INTERVAL_MILLIS = 2000;
+
+    private record Charge(UnitState state, long admittedHeight) {}
+
+    private static final class Window {
+        final List<Charge> charges = new ArrayList<>();
+        long chargedMillis = Long.MIN_VALUE;
+    }
+
+    private final CoreContext context;
+    private final OrderingHistory history;
+    private final List<Window> windows;
+
+    SenderWindows(CoreContext context, OrderingHistory history) {
+        this.context = context;
+        this.history = history;
+        windows = Stream.generate(Window::new)
+                .limit(2L * context.getValidatorCount())
+                .toList();
+    }
+
+    /** True if the next own unit must take no envelope. */
+    public boolean isOwnWindowFull() {
+        return !context.ports().parentOverride().ignoresAcknowledgements()
+                && isFull(getWindow(context.getOwnIndex(), context.getOwnIndex()), OWN_WINDOW_SIZE);
+    }
+
+    boolean hasCapacity(int sender, VerifiedUnit unit) {
+        return new UnitSize(
+                                context.cluster().getParameters(),
+                                unit.unit().payload().getLength(),
+                                unit.envelopes().size())
+                        .isSmall()
+                || !isFull(getWindow(sender, unit.getReference().creator()), WINDOW_SIZE);
+    }
+
+    void chargeUnit(UnitState state) {
+        if (!state.size.isSmall() && !history.isOrdered(state.getReference())) {
+            Window window = getWindow(
+                    state.unit.getArrival().sourcePeer(), state.getReference().creator());
+            window.charges.add(new Charge(state, history.getHeight()));
+            window.chargedMillis = context.getNowMillis();
+        }
+    }
+
+    /** A charge outlasts its unit's removal from the DAG, or a sender could use a new round just above the floor at every height. */
+    void releaseCharges() {
+        long expiredHeight =
+                history.getHeight() - context.cluster().getParameters().gcDepth();
+        for (Window window : windows) {
+            window.charges.removeIf(charge -> charge.admittedHeight() < expiredHeight
+                    || history.isOrdered(charge.state().getReference()));
+        }
+    }
+
+    private boolean isFull(Window window, int windowSize) {
+        double usedSize = 0;
+        for (Charge charge : window.charges) {
+            if (charge.state().awaitsQuorum() || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
+                usedSize += charge.state().size.fraction();
+            }
+        }
+        return usedSize >= windowSize && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;
+    }
+
+    private Window getWindow(int sender, int creator) {
+        return windows.get(2 * sender + (sender == creator ? 0 : 1));
+    }
+}

@@ -1,0 +1,50 @@
+package org.nauset.consensus.acknowledgement;
+
+import java.util.BitSet;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.message.Acknowledgement;
+import org.nauset.protocol.unit.UnitReference;
+
+/** An admitted unit, with its classification and its acknowledgements. */
+final class UnitState {
+    final AdmittedUnit unit;
+    final UnitSize size;
+    final boolean isHeavy;
+    /** The own copy came from a peer other than the creator, outside catch-up. */
+    final boolean isFetched;
+
+    final BitSet acknowledgers = new BitSet();
+    /** How many of the acknowledgers have fetched the unit. */
+    int fetchedCount;
+    /** q validators count as having acknowledged the unit. It is never reset. */
+    boolean hasQuorum;
+
+    UnitState(AdmittedUnit unit, UnitSize size, boolean isHeavy, boolean isFetched) {
+        this.unit = unit;
+        this.size = size;
+        this.isHeavy = isHeavy;
+        this.isFetched = isFetched;
+    }
+
+    UnitReference getReference() {
+        return unit.getReference();
+    }
+
+    boolean awaitsQuorum() {
+        return isHeavy && !hasQuorum;
+    }
+
+    /** Only the first acknowledgement of each sender counts. Returns false for a later one. */
+    boolean addAcknowledger(int sender, boolean hasFetched) {
+        if (acknowledgers.get(sender)) {
+            return false;
+        }
+        acknowledgers.set(sender);
+        fetchedCount += hasFetched ? 1 : 0;
+        return true;
+    }
+
+    Acknowledgement.Item createItem() {
+        return new Acknowledgement.Item(getReference(), isFetched);
+    }
+}

@@ -115,6 +115,13 @@
         <groupId>tech.pegasys</groupId>
         <artifactId>jblst</artifactId>
         <version>0.3.18</version>
+        <exclusions>
+          <!-- No class of jblst uses its Guava 18, which would displace the version of an application's framework. -->
+          <exclusion>
+            <groupId>com.google.guava</groupId>
+            <artifactId>guava</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>com.google.protobuf</groupId>

@@ -22,18 +22,6 @@
       <groupId>org.nauset</groupId>
       <artifactId>nauset-protocol</artifactId>
     </dependency>
-    <!-- Declared here, because the shaded POM keeps only the exclusions of direct dependencies. -->
-    <dependency>
-      <groupId>tech.pegasys</groupId>
-      <artifactId>jblst</artifactId>
-      <exclusions>
-        <!-- No class of jblst uses its Guava 18, which would displace the version of an application's framework. -->
-        <exclusion>
-          <groupId>com.google.guava</groupId>
-          <artifactId>guava</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty</artifactId>

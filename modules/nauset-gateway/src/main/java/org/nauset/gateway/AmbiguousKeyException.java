@@ -1,7 +1,5 @@
 package org.nauset.gateway;
 
-import org.nauset.protocol.block.EntryLeaf;
-
 /**
  * The journal may have lost rows, and the order has an entry without a record of its key: a payment, a cancellation or a
  * pruned entry. The submission may be a retry of that key or a new payment. Nothing has changed.
@@ -11,13 +9,13 @@ public final class AmbiguousKeyException extends RuntimeException {
 
     private final long position;
 
-    AmbiguousKeyException(String key, EntryLeaf leaf) {
-        super("an equal payload is final at position=" + leaf.position()
+    public AmbiguousKeyException(String key, long position) {
+        super("an equal payload is final at position=" + position
                 + ", and the journal has lost its key, which may be idempotency_key=" + key);
-        position = leaf.position();
+        this.position = position;
     }
 
-    AmbiguousKeyException(String message) {
+    public AmbiguousKeyException(String message) {
         super(message);
         position = -1;
     }

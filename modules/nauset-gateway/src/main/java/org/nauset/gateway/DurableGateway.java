@@ -1,8 +1,10 @@
 package org.nauset.gateway;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -11,15 +13,20 @@ import org.nauset.client.Credentials;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.gateway.internal.cluster.NetworkClusterPort;
+import org.nauset.gateway.internal.journal.SqlJournalPort;
+import org.nauset.gateway.internal.port.ClusterPort;
+import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.session.InstanceContext;
+import org.nauset.gateway.internal.session.Request;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
- * Gives each idempotency key one outcome, however often the caller or the gateway crashes and retries. A key is bound to a
- * sequence number in the journal before anything is signed, and the cluster orders each sequence number at most once.
+ * Gives each idempotency key one outcome, however often the caller or the gateway crashes and retries. The cluster admits one
+ * session per gateway key, and each receipt identifies its idempotency key, so an instance knows every earlier outcome before it signs.
  *
  * <p>Thread-safe. The dependents of its futures run on the library's threads and must not block. A future fails with a
  * ClientException whose code is MALFORMED for an invalid argument, or UNAVAILABLE or OVERLOADED if the call should be
@@ -30,16 +37,39 @@ public final class DurableGateway implements AutoCloseable {
     public static final int PAYLOAD_BYTES_LIMIT = ProtocolParameters.ENVELOPE_BYTES_LIMIT;
 
     private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+    /** Below the silence after which a standby takes the journal. */
+    private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(4);
+
     private static final Instant MAX_DEADLINE = Instant.parse("9999-12-31T23:59:59Z");
     /** HTTP clients and proxies remove the path segments "." and "..". */
     private static final Pattern KEY_FORMAT = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._~:@+=-]{1,255}");
 
     private final JournalWorker worker;
-    private final SessionContext context;
+    private final InstanceContext context;
 
-    DurableGateway(SessionContext context, Duration startTimeout) {
-        this.context = context;
-        worker = new JournalWorker(context);
+    /** Takes ownership of the port that clusterOpener returns. */
+    DurableGateway(
+            ClientContext client,
+            Credentials credentials,
+            JournalSettings journalSettings,
+            Supplier<ClusterPort> clusterOpener,
+            Duration journalTimeout,
+            Duration startTimeout) {
+        RequestSecret secret = new RequestSecret(
+                credentials.deriveRequestSecret(client.getSigningContext().clusterId()));
+        SqlJournalPort journal = journalSettings.createPort(client, credentials, secret);
+        ClusterPort cluster = clusterOpener.get();
+        context = new InstanceContext(
+                journal,
+                cluster,
+                new SystemClock(),
+                new SecureRandom()::nextLong,
+                secret,
+                journalSettings.keyRetention);
+        worker = new JournalWorker(context, () -> describeStall(journal.getSilence(), journalTimeout), () -> {
+            cluster.close();
+            journal.close();
+        });
         worker.start(startTimeout);
     }
 
@@ -54,19 +84,18 @@ public final class DurableGateway implements AutoCloseable {
         CallbackGuard.checkMayBlock("DurableGateway.open");
         credentials.checkRole(CallerRole.GATEWAY);
         return new DurableGateway(
-                new SessionContext(
-                        context,
-                        credentials,
-                        settings,
-                        journal,
-                        new CommitteeWatcher(context, credentials),
-                        SessionContext.Limits.DEFAULTS),
+                context,
+                credentials,
+                journal,
+                () -> new NetworkClusterPort(context, credentials, settings),
+                JOURNAL_TIMEOUT,
                 START_TIMEOUT);
     }
 
     /**
      * Completes once the instruction is durable in the journal. Repeating the call is always safe. It fails with a
-     * {@link KeyConflictException} if the key has another payload, or with an {@link AmbiguousKeyException}.
+     * {@link KeyConflictException} if the key has an outcome for another payload, or with an {@link AmbiguousKeyException}. If the
+     * key is pending with another payload, it waits a few seconds for that outcome.
      *
      * @param idempotencyKey 1 to 255 ASCII letters, digits or characters of {@code ._~:@+=-}
      */
@@ -137,16 +166,13 @@ public final class DurableGateway implements AutoCloseable {
             return rejectArgument(
                     "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
         }
-        Request request = new Request(
-                kind,
-                key,
-                payload,
-                EntryLeaf.computePayloadDigest(payload),
-                Tags.isReference(key, payload),
-                deadline,
-                new GuardedFuture<>());
+        Request request = Request.create(kind, key, payload, deadline, context.secret());
         worker.addRequest(request);
         return request.reply();
+    }
+
+    private static @Nullable String describeStall(Duration silence, Duration timeout) {
+        return silence.compareTo(timeout) > 0 ? "the journal has not answered for " + silence.toSeconds() + " s" : null;
     }
 
     private static CompletableFuture<DurableSubmission> rejectArgument(String message) {

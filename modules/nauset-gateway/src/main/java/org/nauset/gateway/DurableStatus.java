@@ -19,9 +19,9 @@ public record DurableStatus(
     public enum Phase {
         /** Its database does not answer or holds an incomplete journal. It refuses every call. */
         CONNECTING,
-        /** Another instance holds the journal. It refuses every call. */
+        /** Another instance holds the journal, or protocol version 4 is not active yet. It refuses every call. */
         STANDBY,
-        /** It compares the journal with the order. It answers for known keys, and refuses others. */
+        /** It opens a session, and compares the journal with the order. It answers for known keys, and refuses others. */
         RECOVERING,
         ACTIVE,
         /** It is stopping, was closed, or has failed permanently. */

@@ -1,44 +1,40 @@
 package org.nauset.gateway;
 
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
-import org.nauset.gateway.internal.journal.Database;
-import org.nauset.gateway.internal.journal.PostgresDatabase;
-import org.nauset.gateway.internal.journal.SqliteDatabase;
-import org.nauset.protocol.encoding.Digest;
+import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
+import org.nauset.gateway.internal.journal.JournalContext;
+import org.nauset.gateway.internal.journal.SqlJournalPort;
+import org.nauset.gateway.internal.migration.EpochHistory;
+import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.store.Database;
+import org.nauset.gateway.internal.store.PostgresDatabase;
+import org.nauset.gateway.internal.store.PostgresUrl;
+import org.nauset.gateway.internal.store.SqliteDatabase;
 
 /** Where a durable gateway keeps its journal, and for how long. Immutable. */
 public final class JournalSettings {
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofDays(7);
     private static final Duration MAX_KEY_RETENTION = Duration.ofDays(36_500);
 
-    @FunctionalInterface
-    interface DatabaseOpener {
-        Database openDatabase(Digest gatewayId) throws SQLException;
-    }
-
-    final DatabaseOpener opener;
+    final Database.Connector connector;
     final Duration keyRetention;
 
-    JournalSettings(DatabaseOpener opener, Duration keyRetention) {
-        this.opener = opener;
+    JournalSettings(Database.Connector connector, Duration keyRetention) {
+        this.connector = connector;
         this.keyRetention = keyRetention;
     }
 
     /** An embedded database for one instance. The directory must exist, on a local disk. */
     public static JournalSettings createForSqlite(Path file) {
-        return new JournalSettings(gatewayId -> new SqliteDatabase(file), DEFAULT_KEY_RETENTION);
+        return new JournalSettings(identity -> new SqliteDatabase(file), DEFAULT_KEY_RETENTION);
     }
 
     /** A database that an active instance and its standbys share. All must connect as the same user. */
     public static JournalSettings createForPostgres(String jdbcUrl) {
-        if (!PostgresDatabase.isValidUrl(jdbcUrl)) {
-            // The value may hold a password.
-            throw new IllegalArgumentException(
-                    "the journal URL is invalid; expected jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
-        }
-        return new JournalSettings(gatewayId -> new PostgresDatabase(jdbcUrl, gatewayId), DEFAULT_KEY_RETENTION);
+        PostgresUrl url = new PostgresUrl(jdbcUrl);
+        return new JournalSettings(identity -> new PostgresDatabase(url, identity), DEFAULT_KEY_RETENTION);
     }
 
     /** A key is remembered for at least this long after its outcome. After that it counts as new. */
@@ -47,6 +43,21 @@ public final class JournalSettings {
             throw new IllegalArgumentException(
                     "keyRetention=" + retention + "; expected above 0 and at most 100 years");
         }
-        return new JournalSettings(opener, retention);
+        return new JournalSettings(connector, retention);
+    }
+
+    SqlJournalPort createPort(ClientContext client, Credentials credentials, RequestSecret secret) {
+        // Any other key's first receipt is its enrolment.
+        boolean isInGenesis = client.getGenesis()
+                .initialClients()
+                .contains(credentials.getCaller().toIdentity());
+        return new SqlJournalPort(
+                connector,
+                new JournalContext(
+                        client.getSigningContext().clusterId(),
+                        credentials.getClientId(),
+                        isInGenesis ? 0 : 1,
+                        secret,
+                        new EpochHistory(client::getEpochChain, client.getVerifier())));
     }
 }

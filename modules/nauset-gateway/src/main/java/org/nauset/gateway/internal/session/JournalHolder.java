@@ -1,0 +1,246 @@
+package org.nauset.gateway.internal.session;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.DurableStatus;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.port.ClusterChannel;
+import org.nauset.gateway.internal.port.ClusterEvent;
+import org.nauset.gateway.internal.port.HeldJournal;
+import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.gateway.internal.port.PendingRow;
+import org.nauset.gateway.internal.port.RequestDigest;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.envelope.SessionStart;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One period in which an instance holds the journal. Each step is one transaction; replies and signatures follow its commit. */
+final class JournalHolder implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JournalHolder.class);
+    /** A block's receipts arrive at once. Spread over several transactions, they delay no request for long. */
+    private static final int MIN_STEP_EVENT_COUNT = 256;
+
+    private static final int RECOVERY_STEP_EVENT_COUNT = 4096;
+
+    private final InstanceContext context;
+    private final HeldJournal journal;
+    private final PendingTable table;
+    private final KeyRecords records;
+    private final SessionOpener opener;
+    private final SuspensionDetector suspensionDetector;
+    private final ConflictingRequests conflictingRequests;
+    private final ClusterChannel channel;
+
+    private SessionState state = SessionState.OPENING;
+    /** Describes the entry by which another process has used the gateway key. */
+    private @Nullable String foreignEntry;
+
+    private int checkedMaxPayloadBytes = Integer.MAX_VALUE;
+    private long publishedHeight;
+
+    JournalHolder(InstanceContext context, HeldJournal journal, Runnable wakeUpHandler) throws JournalException {
+        this.context = context;
+        this.journal = journal;
+        table = new PendingTable(journal.readPendingRows());
+        records = new KeyRecords(context, journal, table);
+        opener = new SessionOpener(context);
+        suspensionDetector = new SuspensionDetector(context.clock());
+        conflictingRequests = new ConflictingRequests(context.clock(), table);
+        publishedHeight = context.getVerifiedHeight();
+        channel = context.cluster().openChannel(records.getNextOrdinal(), wakeUpHandler);
+        if (records.getRevocation() != null) {
+            enterRevokedState(SessionState.REVOKED);
+        }
+    }
+
+    /** Returns whether events may remain. */
+    boolean runStep(List<Request> requests) throws JournalException {
+        checkSuspension();
+        int maxEventCount =
+                state == SessionState.OPEN ? MIN_STEP_EVENT_COUNT + 2 * requests.size() : RECOVERY_STEP_EVENT_COUNT;
+        List<ClusterEvent> events = state.isRevoked() ? List.of() : channel.takeEvents(maxEventCount);
+        long firstOrdinal = records.getNextOrdinal();
+        for (int index = 0; index < events.size() && foreignEntry == null && !state.isRevoked(); index++) {
+            handleEvent(events.get(index));
+        }
+        if (foreignEntry != null) {
+            // If that process has taken the journal, the commit fails, and this instance becomes a standby.
+            records.commitChanges();
+            throw new IllegalStateException(
+                    foreignEntry + " is not from this journal; another process has used the gateway key");
+        }
+        cancelUnorderableKeys();
+        records.writeChanges();
+
+        RequestBatch batch = new RequestBatch(context, records, table, conflictingRequests, state, createStatus());
+        batch.applyRequests(journal, requests);
+        SessionOpener.Attempt attempt = state == SessionState.OPENING ? opener.prepareAttempt() : null;
+        records.commitChanges();
+        if (!checkSuspension()) {
+            sendEnvelopes(attempt);
+        }
+        batch.sendReplies();
+        publishHeight(/* hasReceipt= */ records.getNextOrdinal() != firstOrdinal);
+        return events.size() == maxEventCount;
+    }
+
+    DurableStatus createStatus() {
+        String detail = switch (state) {
+            case OPENING ->
+                opener.isAttemptFinal()
+                        ? "the gateway is comparing its journal with the order, at ordinal=" + records.getNextOrdinal()
+                        : "the gateway is waiting for a quorum of validators to open its session";
+            case OPEN -> Objects.requireNonNullElse(records.describeRefusal(), "this instance holds the journal");
+            case REVOKED, REVOCATION_PRUNED -> "the gateway key is revoked";
+        };
+        return new DurableStatus(
+                state == SessionState.OPENING ? Phase.RECOVERING : Phase.ACTIVE,
+                detail,
+                table.getCount(),
+                state.isRevoked() ? null : channel.getStatistics());
+    }
+
+    @Override
+    public void close() {
+        if (!state.isRevoked()) {
+            channel.close();
+        }
+        String message = "this instance no longer holds the journal; the instruction may still become final";
+        table.listKeys().forEach(pending -> pending.failWaiters(message));
+        conflictingRequests.refuseRequests(message);
+    }
+
+    private void handleEvent(ClusterEvent event) throws JournalException {
+        if (event instanceof ClusterEvent.ReceiptVerified verified) {
+            handleReceipt(verified.receipt());
+        } else if (event instanceof ClusterEvent.SessionReported reported) {
+            recordSessionId(reported.sessionId(), /* isReported= */ true);
+        } else if (event instanceof ClusterEvent.ReceiptsPruned pruned) {
+            handlePruning(pruned);
+        } else if (event instanceof ClusterEvent.ChannelFailed failed) {
+            throw failed.error();
+        }
+    }
+
+    private void handleReceipt(Receipt receipt) throws JournalException {
+        EntryLeaf leaf = receipt.leaf();
+        if (leaf.ordinal() > records.getNextOrdinal()) {
+            handlePruning(new ClusterEvent.ReceiptsPruned(/* includesRevocation= */ false));
+        }
+        records.advanceOrdinal(receipt);
+        opener.recordProgress();
+        if (leaf.kind() == EntryKind.OPEN_SESSION) {
+            handleSessionStart(Objects.requireNonNull(leaf.attributes().getSessionStart()));
+        } else if (leaf.kind() == EntryKind.REVOCATION) {
+            records.recordRevocation(receipt);
+            enterRevokedState(SessionState.REVOKED);
+        } else if (leaf.attributes().hasSessionRequestDigest()) {
+            handleOutcome(receipt);
+        } else if (leaf.kind().usesGatewaySequence() && state == SessionState.OPEN) {
+            foreignEntry = "sequence=" + leaf.sequence() + " at position=" + leaf.position();
+        } else if (leaf.kind().usesGatewaySequence() && leaf.format() == WireFormat.V1) {
+            records.recordEarlierReceipt(receipt);
+        }
+    }
+
+    private void handleSessionStart(SessionStart start) throws JournalException {
+        recordSessionId(start.sessionId(), /* isReported= */ false);
+        if (opener.tryStartSession(start.sessionId())) {
+            records.startSession(start);
+            channel.startSession(start.sessionId(), start.firstSequence());
+            state = SessionState.OPEN;
+        }
+    }
+
+    private void recordSessionId(SessionId sessionId, boolean isReported) {
+        opener.recordSessionId(sessionId, isReported);
+        if (opener.isForeignSuccessor(sessionId)) {
+            foreignEntry = "session_number=" + sessionId.number();
+        }
+    }
+
+    private void handleOutcome(Receipt receipt) throws JournalException {
+        EntryLeaf leaf = receipt.leaf();
+        RequestDigest requestDigest = new RequestDigest(leaf.attributes().getRequestDigest());
+        PendingKey pending = table.findKey(requestDigest.getKeyDigest());
+        if (state == SessionState.OPEN && (pending == null || pending.row.sequence() != leaf.sequence())) {
+            endSession("a copy of this process has used sequence=" + leaf.sequence() + " for another key");
+        }
+        records.recordOutcome(receipt, requestDigest, /* isNewestOfKey= */ state == SessionState.OPEN);
+    }
+
+    private void handlePruning(ClusterEvent.ReceiptsPruned pruned) throws JournalException {
+        if (pruned.includesRevocation()) {
+            records.markOutcomesUnknown(Long.MAX_VALUE);
+            enterRevokedState(SessionState.REVOCATION_PRUNED);
+        } else if (state == SessionState.OPEN) {
+            // G6: only the next session's start shows which rows the pruned entries may have decided.
+            endSession("the validators have pruned the receipt with ordinal=" + records.getNextOrdinal());
+        }
+    }
+
+    /** Returns whether the clocks show a suspension, after which this instance signs only in a new session. */
+    private boolean checkSuspension() {
+        String suspension = suspensionDetector.detectSuspension();
+        if (suspension != null && !state.isRevoked()) {
+            endSession(suspension);
+        }
+        return suspension != null;
+    }
+
+    private void endSession(String cause) {
+        LOGGER.warn("Opening a new session, because {}", cause);
+        state = SessionState.OPENING;
+        opener.abandonAttempt();
+        channel.endSession();
+    }
+
+    private void enterRevokedState(SessionState revokedState) {
+        state = revokedState;
+        channel.close();
+    }
+
+    /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
+    private void cancelUnorderableKeys() {
+        int maxPayloadBytes = context.getMaxPayloadBytes();
+        if (maxPayloadBytes != checkedMaxPayloadBytes) {
+            checkedMaxPayloadBytes = maxPayloadBytes;
+            for (PendingKey pending : table.listKeys()) {
+                if (pending.row.payload().getLength() > maxPayloadBytes && !pending.row.isCancelRequested()) {
+                    LOGGER.warn(
+                            "Cancelling idempotency_key={}, which exceeds max_payload_bytes={}",
+                            pending.row.key(),
+                            maxPayloadBytes);
+                    table.requestCancellation(pending);
+                }
+            }
+        }
+    }
+
+    private void sendEnvelopes(SessionOpener.@Nullable Attempt attempt) {
+        if (attempt != null) {
+            channel.sendOpenSession(attempt.currentId(), attempt.newId().nonce());
+        } else if (state == SessionState.OPEN) {
+            List<PendingRow> rows = table.takeUnsentRows(
+                    context.cluster().getCommittee().parameters().sequenceWindow());
+            if (!rows.isEmpty()) {
+                channel.sendRows(rows);
+            }
+        }
+    }
+
+    /** G8: the height does not advance while envelopes wait and no receipt arrives. */
+    private void publishHeight(boolean hasReceipt) throws JournalException {
+        boolean hasWaitingEnvelopes = state == SessionState.OPENING ? !opener.isAttemptFinal() : table.getCount() > 0;
+        if (hasReceipt || !hasWaitingEnvelopes) {
+            publishedHeight = context.getVerifiedHeight();
+        }
+        journal.publishHeight(publishedHeight);
+    }
+}

@@ -1,0 +1,417 @@
+package org.nauset.gateway.internal.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.client.ClientException;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.gateway.AmbiguousKeyException;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.DurableSubmission;
+import org.nauset.gateway.KeyConflictException;
+import org.nauset.gateway.internal.port.ClusterEvent;
+import org.nauset.gateway.internal.port.PendingRow;
+import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.store.MemoryDatabase;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.grpc.ErrorCode;
+
+@SuppressWarnings("FutureReturnValueIgnored") // Many tests check only what a request makes the instance sign.
+class GatewayStateMachineTest {
+    private static final long RETENTION_MILLIS = ScriptedInstance.KEY_RETENTION.toMillis();
+
+    private final ScriptedLedger ledger = new ScriptedLedger();
+    private final MemoryDatabase database = new MemoryDatabase();
+    private final AtomicLong nonces = new AtomicLong();
+    private final ScriptedInstance first = createInstance(database);
+
+    @Test
+    void paysWithOneEntryAndRepeatsItsReceipt() {
+        first.openSession();
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");
+        assertThat(first.sentRows).containsExactly(ScriptedInstance.createRow("a", "pay", 0));
+
+        Receipt receipt = ledger.orderRow(first.sentRows.get(0));
+        first.readReceipts();
+
+        assertThat(getOutcome(reply)).isEqualTo(new Outcome(Outcome.Status.FINAL, receipt));
+        assertThat(getOutcome(first.submit("a", "pay")).receipt()).isEqualTo(receipt);
+        assertFailure(first.submit("a", "other"), KeyConflictException.class);
+        assertThat(first.sentRows).hasSize(1);
+    }
+
+    @Test
+    void reportsAnUndeliverableInstruction() {
+        first.openSession();
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");
+        ledger.orderRow(first.sentRows.get(0), EntryKind.UNDELIVERABLE);
+        first.readReceipts();
+
+        assertThat(getOutcome(reply).status()).isEqualTo(Outcome.Status.UNDELIVERABLE);
+    }
+
+    @Test
+    void leavesTheJournalUntouchedBeforeVersion4() {
+        ledger.protocolVersion = 3;
+        ledger.certifyBlock();
+
+        assertError(first.submit("a", "pay"), ErrorCode.UNAVAILABLE).hasMessageContaining("protocol_version=3");
+        assertThat(database.getHeader()).isNull();
+        assertThat(first.attemptedIds).isEmpty();
+
+        ledger.protocolVersion = 4;
+        first.openSession();
+    }
+
+    @Test
+    void signsNothingAfterAFailedCommit() {
+        first.openSession();
+        database.failNextCommit(/* isApplied= */ true);
+
+        assertError(first.submit("a", "pay"), ErrorCode.UNAVAILABLE);
+        assertThat(first.sentRows).isEmpty();
+
+        first.openSession();
+        assertThat(first.sentRows).extracting(PendingRow::key).containsExactly("a");
+    }
+
+    @Test
+    void renumbersOnlyTheRowsThatTheEarlierSessionLeftOpen() {
+        first.openSession();
+        List.of("a", "b", "c").forEach(key -> first.submit(key, "pay"));
+        first.sendRequest(Request.Kind.CANCEL, "c", "");
+        ledger.orderRow(first.sentRows.get(1));
+
+        ScriptedInstance second = restartInstance(first);
+        second.openSession();
+
+        assertThat(second.sentRows)
+                .containsExactly(
+                        ScriptedInstance.createRow("a", "pay", 2),
+                        ScriptedInstance.createRow("c", "pay", 3).withCancelRequest());
+    }
+
+    @Test
+    void repeatsAnAttemptThatAnotherSessionHasPreceded() {
+        SessionId lostId = first.attemptSession();
+        ledger.orderSession(new SessionId(1, lostId.nonce() + 100));
+        first.readReceipts();
+
+        assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
+        first.openSession();
+        assertThat(first.attemptedIds).extracting(SessionId::number).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void opensAnotherSessionIfTheReceiptOfItsOwnIsPruned() {
+        ledger.orderSession(first.attemptSession());
+        first.runStep(new ClusterEvent.SessionReported(ledger.sessionId));
+        first.skipReceipts();
+        runCluster(SessionOpener.RECEIPT_TIMEOUT_MILLIS, first);
+
+        first.openSession();
+        assertThat(first.submit("a", "pay")).isCompleted();
+    }
+
+    @Test
+    void anotherPayloadWaitsForTheReceiptOfAPendingKey() {
+        first.openSession();
+        MemoryDatabase backup = database.createCopy();
+        first.submit("a", "withheld");
+        ScriptedInstance restored = createInstance(backup);
+        restored.openSession();
+        Receipt receipt = payKey(restored, "a", "paid");
+
+        ScriptedInstance second = restartInstance(first);
+        CompletableFuture<DurableSubmission> withheld = second.submit("a", "withheld");
+        CompletableFuture<DurableSubmission> paid = second.submit("a", "paid");
+        assertThat(paid).isNotDone();
+        second.openSession();
+
+        assertThat(getOutcome(paid).receipt()).isEqualTo(receipt);
+        assertFailure(withheld.join().outcome(), KeyConflictException.class);
+        assertThat(second.sentRows).isEmpty();
+    }
+
+    @Test
+    void anotherPayloadGetsNoConflictWithoutAReceipt() {
+        first.openSession();
+        first.submit("a", "pay");
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "other");
+        runCluster(ConflictingRequests.TIMEOUT_MILLIS, first);
+
+        assertError(reply, ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void interruptedAndPrunedStartsRefuseNothing() {
+        first.openSession();
+        payKey(first, "paid", "pay");
+        first.submit("pending", "pay");
+        ScriptedInstance instance = first;
+        for (int count = 0; count < 3; count++) {
+            instance = restartInstance(instance);
+            ledger.orderSession(instance.attemptSession());
+        }
+
+        instance = restartInstance(instance);
+        instance.skipReceipts();
+        instance.openSession();
+        instance.submit("new", "pay");
+
+        assertThat(instance.sentRows).extracting(PendingRow::key).containsExactly("pending", "new");
+    }
+
+    @Test
+    void prunedReceiptOfAnIntactJournalAffectsOnlyTheRowsThatMayBeFinal() {
+        first.openSession();
+        List.of("a", "b").forEach(key -> first.submit(key, "pay"));
+        ledger.orderRow(first.sentRows.get(0));
+
+        first.skipReceipts();
+        assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
+        first.openSession();
+
+        assertError(first.submit("a", "pay"), ErrorCode.PRUNED)
+                .hasMessageContaining(
+                        ScriptedInstance.SECRET.computeKeyDigest("a").toHex());
+        first.submit("c", "pay");
+        assertThat(first.sentRows).extracting(PendingRow::key).containsExactly("b", "c");
+    }
+
+    @Test
+    void staleJournalRefusesUnknownKeysForTheRetentionAfterPrunedReceipts() {
+        first.openSession();
+        first.submit("pending", "pay");
+        ScriptedInstance restored = createInstance(database.createCopy());
+        payKey(first, "lost", "pay");
+
+        restored.skipReceipts();
+        restored.openSession();
+
+        assertError(restored.submit("pending", "pay"), ErrorCode.PRUNED);
+        assertFailure(restored.submit("lost", "pay"), AmbiguousKeyException.class);
+        assertFailure(restored.sendRequest(Request.Kind.FIND, "lost", ""), AmbiguousKeyException.class);
+
+        restored.wallOffsetMillis = 2 * RETENTION_MILLIS;
+        restored.openSession();
+        assertFailure(restored.submit("lost", "pay"), AmbiguousKeyException.class);
+
+        ledger.nowMillis += RETENTION_MILLIS + 1;
+        restored.openSession();
+        restored.submit("new", "pay");
+        assertThat(restored.sentRows).extracting(PendingRow::key).containsExactly("new");
+    }
+
+    @Test
+    void receiptWithAnotherSecretMayBeAnyKeysOutcome() {
+        first.openSession();
+        payKey(first, "a", "pay");
+
+        ScriptedInstance second = new ScriptedInstance(
+                ledger, new MemoryDatabase(), new RequestSecret(new byte[] {1}), nonces::incrementAndGet);
+        second.openSession();
+
+        assertFailure(second.submit("a", "pay"), AmbiguousKeyException.class);
+    }
+
+    @Test
+    void replayAnswersWithNoOutcomeThatALaterUseOfTheKeyMayHaveReplaced() {
+        first.openSession();
+        payKey(first, "a", "first use");
+        int firstUseEndOrdinal = ledger.receipts.size();
+        ledger.nowMillis += RETENTION_MILLIS + 1;
+        first.openSession();
+        payKey(first, "b", "removes the expired outcome");
+        Receipt receipt = payKey(first, "a", "second use");
+
+        ScriptedInstance empty = createInstance(new MemoryDatabase());
+        empty.runStep();
+        empty.readReceipts(firstUseEndOrdinal);
+        assertError(empty.submit("a", "second use"), ErrorCode.UNAVAILABLE);
+
+        empty.openSession();
+        assertThat(getOutcome(empty.submit("a", "second use")).receipt()).isEqualTo(receipt);
+    }
+
+    @Test
+    void revocationDecidesPendingAndNewKeys() {
+        first.openSession();
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");
+        ledger.orderRevocation();
+        first.readReceipts();
+
+        assertThat(getOutcome(reply).status()).isEqualTo(Outcome.Status.REVOKED);
+        assertThat(getOutcome(restartInstance(first).submit("b", "pay")).status())
+                .isEqualTo(Outcome.Status.REVOKED);
+    }
+
+    @Test
+    void revocationAfterAPrunedReceiptDecidesNoKey() {
+        first.openSession();
+        first.submit("a", "pay");
+        ledger.orderRow(first.sentRows.get(0));
+        first.skipReceipts();
+        ledger.orderRevocation();
+        first.readReceipts();
+
+        assertError(first.submit("a", "pay"), ErrorCode.PRUNED);
+        assertFailure(first.submit("b", "pay"), AmbiguousKeyException.class);
+    }
+
+    @Test
+    void replacedInstanceBecomesAStandby() {
+        first.openSession();
+        database.endConnection();
+        ScriptedInstance second = createInstance(database);
+        second.openSession();
+        payKey(second, "a", "pay");
+
+        first.readReceipts();
+        first.runStep();
+
+        assertThat(first.getPhase()).isEqualTo(Phase.STANDBY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void instanceThatStillHoldsItsJournalStopsAtAnotherWriter(boolean hasSession) {
+        first.openSession();
+        if (hasSession) {
+            createInstance(new MemoryDatabase()).openSession();
+        } else {
+            ledger.orderSessionlessInstruction();
+        }
+
+        assertThatThrownBy(first::readReceipts).hasMessageContaining("another process has used the gateway key");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void standbyReplacesAHolderThatMakesNoProgress(boolean isIsolated) {
+        first.openSession();
+        first.isIsolated = isIsolated;
+        if (!isIsolated) {
+            first.submit("withheld", "pay");
+        }
+        ScriptedInstance standby = createInstance(database);
+
+        runCluster(TakeoverTimer.TAKEOVER_TIMEOUT_MILLIS - 1000, first, standby);
+        assertThat(standby.getPhase()).isEqualTo(Phase.STANDBY);
+        runCluster(2000, first, standby);
+        standby.openSession();
+
+        assertThat(first.getPhase()).isEqualTo(Phase.STANDBY);
+    }
+
+    @Test
+    void neitherIdlenessNorAnOutageReplacesTheHolder() {
+        first.openSession();
+        ScriptedInstance standby = createInstance(database);
+        runCluster(60_000, first, standby);
+        first.submit("a", "pay");
+        runCluster(500, first, standby);
+
+        for (int seconds = 0; seconds < 60; seconds++) {
+            ledger.nowMillis += 1000;
+            first.runStep();
+            standby.runStep();
+        }
+        runCluster(3000, first, standby);
+
+        assertThat(first.getPhase()).isEqualTo(Phase.ACTIVE);
+        assertThat(first.attemptedIds).hasSize(1);
+    }
+
+    /** The original of the snapshot has paid the key under a number that the resumed process would not choose. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedSnapshotOpensASessionBeforeItSigns(boolean hasMonotonicClockStopped) {
+        first.openSession();
+        Receipt receipt = ledger.orderRow(ScriptedInstance.createRow("a", "pay", 1));
+        if (hasMonotonicClockStopped) {
+            first.wallOffsetMillis = SuspensionDetector.MAX_CLOCK_STEP_MILLIS + 1;
+        } else {
+            ledger.nowMillis += SuspensionDetector.MAX_CHECK_INTERVAL_MILLIS + 1;
+        }
+
+        assertError(first.submit("a", "pay"), ErrorCode.UNAVAILABLE);
+        first.openSession();
+
+        assertThat(getOutcome(first.submit("a", "pay")).receipt()).isEqualTo(receipt);
+        assertThat(first.sentRows).isEmpty();
+    }
+
+    @Test
+    void anotherKeysReceiptUnderItsNumberEndsTheSession() {
+        first.openSession();
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");
+        ledger.orderRow(ScriptedInstance.createRow("b", "pay", 0));
+
+        first.readReceipts();
+        assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
+        assertThat(reply.join().outcome()).isNotDone();
+        first.openSession();
+
+        assertThat(first.sentRows).containsExactly(ScriptedInstance.createRow("a", "pay", 1));
+    }
+
+    @Test
+    void resumedSnapshotDoesNotUseTheSessionThatItHadAttempted() {
+        ledger.orderSession(first.attemptSession());
+        first.wallOffsetMillis = 60_000;
+
+        first.readReceipts();
+
+        assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
+    }
+
+    private ScriptedInstance createInstance(MemoryDatabase usedDatabase) {
+        return new ScriptedInstance(ledger, usedDatabase, ScriptedInstance.SECRET, nonces::incrementAndGet);
+    }
+
+    private ScriptedInstance restartInstance(ScriptedInstance instance) {
+        instance.machine.close();
+        return createInstance(database);
+    }
+
+    private Receipt payKey(ScriptedInstance instance, String key, String payload) {
+        CompletableFuture<DurableSubmission> reply = instance.submit(key, payload);
+        ledger.orderRow(instance.sentRows.get(instance.sentRows.size() - 1));
+        instance.readReceipts();
+        return getOutcome(reply).receipt();
+    }
+
+    private void runCluster(long durationMillis, ScriptedInstance... instances) {
+        for (long endMillis = ledger.nowMillis + durationMillis; ledger.nowMillis < endMillis; ) {
+            ledger.nowMillis += GatewayStateMachine.STEP_INTERVAL_MILLIS;
+            ledger.certifyBlock();
+            Arrays.stream(instances).forEach(ScriptedInstance::runStep);
+        }
+    }
+
+    private static Outcome getOutcome(CompletableFuture<DurableSubmission> reply) {
+        assertThat(reply).isCompleted();
+        assertThat(reply.join().outcome()).isCompleted();
+        return reply.join().outcome().join();
+    }
+
+    private static AbstractThrowableAssert<?, ?> assertFailure(CompletableFuture<?> future, Class<?> expectedClass) {
+        assertThat(future).isCompletedExceptionally();
+        return assertThatThrownBy(future::join).cause().isInstanceOf(expectedClass);
+    }
+
+    private static AbstractThrowableAssert<?, ?> assertError(CompletableFuture<?> future, ErrorCode expectedCode) {
+        return assertFailure(future, ClientException.class).hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+}

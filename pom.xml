@@ -32,7 +32,8 @@
     <native.classifier>linux-x86_64</native.classifier>
     <errorprone.options>-Xep:MissingSummary:OFF -Xep:DefaultLocale:WARN -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.*</errorprone.options>
     <nullaway.options>-XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</nullaway.options>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+    <test.heap>2g</test.heap>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap}</argLine>
   </properties>
 
   <dependencyManagement>

@@ -13,6 +13,11 @@
   <artifactId>nauset-lab</artifactId>
   <description>Simulator, load generator, link emulator, Byzantine validators and history checker. Not in the release archive.</description>
 
+  <properties>
+    <!-- Simulated disks are in the heap, and a flood writes over 1 GB to them. -->
+    <test.heap>4g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.nauset</groupId>

@@ -38,6 +38,9 @@ class SessionOrderingTest {
     void forgeryForTheNextSessionIsCheckedAndAddsNoEntry() {
         startCluster(FaultAction.FORGED_SESSIONS, ProtocolRules.NEWEST_VERSION);
         cluster.submitEnvelope(LIAR, signOpening(SessionId.NONE, FIRST));
+// Honest validators link no unit in which they have found a forgery.
+assertThat(readEntries()).isEmpty();
+openSession(SessionId.NONE, FIRST);
 
         assertThat(readEntries()).extracting(Entry::kind).containsExactly(EntryKind.OPEN_SESSION);
         assertLiarHasIncluded(FIRST.encode());
@@ -67,8 +70,9 @@ class SessionOrderingTest {
                 Proposal.createActivation(changes.chain.getCommittee(), 0, ProtocolRules.SESSION_VERSION)));
         AtomicInteger submittedCount = new AtomicInteger();
         cluster.waitUntil("the activation", () -> {
-            cluster.submitEnvelope(0, signInstruction(WireFormat.V1, SessionId.NONE, submittedCount.incrementAndGet()));
-            return changes.chain.getCommittee().epoch() == 1;
+            boolean isActive = changes.chain.getCommittee().epoch() == 1;
+if (!isActive) { cluster.submitEnvelope(0, signInstruction(WireFormat.V1, SessionId.NONE, submittedCount.incrementAndGet())); }
+return isActive;
         });
 
         List<Entry> entries = readEntries();

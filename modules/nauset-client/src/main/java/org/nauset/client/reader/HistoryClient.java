@@ -91,7 +91,7 @@ public final class HistoryClient implements AutoCloseable {
                         .build(),
                 leaf -> leaf.clientId().equals(gatewayId)
                         && leaf.sequence() == sequence
-                        && !leaf.kind().isRegistration());
+                        && leaf.kind().usesGatewaySequence());
     }
 
     /** The gateways and readers of the key's member. This is the unverified account of one validator that is up to date, normally the member's own. */

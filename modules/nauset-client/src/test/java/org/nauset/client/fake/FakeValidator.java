@@ -136,6 +136,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** If false, GetReceipt calls get no reply. */
     public volatile boolean answersLookups = true;
 
+/** If true, a lookup of sequence number 0 may return an entry that uses no number. */
+public volatile boolean ignoresKindInLookups;
+
     public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
 
     /** Gets each envelope before its admission. */
@@ -361,14 +364,16 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 () -> findCaller().receipts.stream()
                         .filter(receipt -> behavior != Behavior.LOW_HINT
                                 && hasBlock(receipt)
-                                && receipt.leaf().kind().usesGatewaySequence()
-                                && receipt.leaf().sequence() == request.getSequence())
+                                && answersSequence(receipt, request.getSequence()))
                         .findFirst()
                         .map(receipt -> ApiMessages.encodeReceipts(List.of(alterReceipt(receipt)))));
     }
 
-    @Override
-    public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> responses) {
+    private boolean answersSequence(Receipt receipt, long sequence) {
+return receipt.leaf().sequence() == sequence && (ignoresKindInLookups || receipt.leaf().kind().usesGatewaySequence());
+}
+
+@Override public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> responses) {
         long offset = behavior == Behavior.HIGH_HINT ? 1000 : 0;
         replyOnce(
                 responses,
@@ -654,8 +659,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                             .limit(reportedHeight)
                             .filter(block -> block.getHeader().getEndPosition() > request.getPosition())
                             .findFirst()
-                            .map(block -> ApiMessages.encodeReceipts(List.of(block.createReceipt((int)
-                                    (request.getPosition() - block.getHeader().firstPosition()))))));
+                            .map(block -> block.createReceipt((int) (request.getPosition() - block.getHeader().firstPosition())))
+.filter(receipt -> request.getGatewayId().isEmpty() || answersSequence(receipt, request.getSequence()))
+.map(receipt -> ApiMessages.encodeReceipts(List.of(receipt))));
         }
     }
 

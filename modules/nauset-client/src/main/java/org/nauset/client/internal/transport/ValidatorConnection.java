@@ -173,7 +173,7 @@ public final class ValidatorConnection implements AutoCloseable {
                         batch,
                         leaf -> leaf.clientId().equals(gatewayId)
                                 && leaf.sequence() == sequence
-                                && !leaf.kind().isRegistration()));
+                                && leaf.kind().usesGatewaySequence()));
     }
 
     /** Completes with the batch's first receipt if it is valid and expected, or fails with a ClientException. */

@@ -11,8 +11,8 @@ import org.nauset.protocol.block.Entry;
 
 /** The recently appended or read blocks, bounded by the heap that they retain. Thread-safe. */
 final class BlockCache {
-    /** An Entry, its Bytes and Digest, its list slot, its encoded leaf and its Merkle nodes. */
-    private static final int HEAP_BYTES_PER_ENTRY = 260;
+    /** An Entry with its Bytes, Digest and Attributes, and its list slot. */
+    private static final int HEAP_BYTES_PER_ENTRY = 190;
 
     private static final int HEAP_BYTES_PER_BATCH_UNIT = 160;
     private static final int HEAP_BYTES_PER_BLOCK = 1024;
@@ -34,7 +34,7 @@ final class BlockCache {
 
     /** The heap that the block needs besides its payloads. */
     static long computeObjectBytes(CertifiedBlock block) {
-        return HEAP_BYTES_PER_BLOCK
+        return HEAP_BYTES_PER_BLOCK + (long) block.tree().getSizeBytes()
                 + (long) block.batch().size() * HEAP_BYTES_PER_BATCH_UNIT
                 + (long) block.entries().size() * HEAP_BYTES_PER_ENTRY;
     }

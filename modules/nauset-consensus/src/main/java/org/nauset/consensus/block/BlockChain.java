@@ -38,7 +38,7 @@ public final class BlockChain {
     private static final int MAX_UNEXECUTED_BATCHES = 8;
     /**
      * Deciding pauses while the uncertified blocks hold the bytes or the entries of this many maximal rounds. A checkpoint
-     * takes about five rounds. With the default limits, they are 160 MiB of units and 2 million entries of about 150 bytes.
+     * takes about five rounds. With the default limits, they are 160 MiB of units and 2 million entries of about 350 bytes.
      */
     private static final int MAX_UNCERTIFIED_ROUNDS = 16;
 

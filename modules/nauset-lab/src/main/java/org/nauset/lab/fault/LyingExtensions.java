@@ -45,7 +45,7 @@ final class LyingExtensions extends FaultExtensions {
 
     @Override
     public void handleEpochStart(ClusterContext cluster) {
-        adversary = adversaryFactory.apply(cluster);
+        Adversary next = adversaryFactory.apply(cluster); next.inheritEnvelopes(adversary); adversary = next;
     }
 
     @Override

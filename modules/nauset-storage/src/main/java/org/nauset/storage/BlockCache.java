@@ -34,7 +34,8 @@ final class BlockCache {
 
     /** The heap that the block needs besides its payloads. */
     static long computeObjectBytes(CertifiedBlock block) {
-        return HEAP_BYTES_PER_BLOCK + (long) block.tree().getSizeBytes()
+        return HEAP_BYTES_PER_BLOCK
+                + (long) block.tree().getSizeBytes()
                 + (long) block.batch().size() * HEAP_BYTES_PER_BATCH_UNIT
                 + (long) block.entries().size() * HEAP_BYTES_PER_ENTRY;
     }

@@ -136,8 +136,8 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     /** If false, GetReceipt calls get no reply. */
     public volatile boolean answersLookups = true;
 
-/** If true, a lookup of sequence number 0 may return an entry that uses no number. */
-public volatile boolean ignoresKindInLookups;
+    /** If true, a lookup of sequence number 0 may return an entry that uses no number. */
+    public volatile boolean ignoresKindInLookups;
 
     public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
 
@@ -370,10 +370,12 @@ public volatile boolean ignoresKindInLookups;
     }
 
     private boolean answersSequence(Receipt receipt, long sequence) {
-return receipt.leaf().sequence() == sequence && (ignoresKindInLookups || receipt.leaf().kind().usesGatewaySequence());
-}
+        return receipt.leaf().sequence() == sequence
+                && (ignoresKindInLookups || receipt.leaf().kind().usesGatewaySequence());
+    }
 
-@Override public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> responses) {
+    @Override
+    public void getGatewayStatus(GetGatewayStatusRequest request, StreamObserver<GatewayStatus> responses) {
         long offset = behavior == Behavior.HIGH_HINT ? 1000 : 0;
         replyOnce(
                 responses,
@@ -659,9 +661,11 @@ return receipt.leaf().sequence() == sequence && (ignoresKindInLookups || receipt
                             .limit(reportedHeight)
                             .filter(block -> block.getHeader().getEndPosition() > request.getPosition())
                             .findFirst()
-                            .map(block -> block.createReceipt((int) (request.getPosition() - block.getHeader().firstPosition())))
-.filter(receipt -> request.getGatewayId().isEmpty() || answersSequence(receipt, request.getSequence()))
-.map(receipt -> ApiMessages.encodeReceipts(List.of(receipt))));
+                            .map(block -> block.createReceipt((int)
+                                    (request.getPosition() - block.getHeader().firstPosition())))
+                            .filter(receipt ->
+                                    request.getGatewayId().isEmpty() || answersSequence(receipt, request.getSequence()))
+                            .map(receipt -> ApiMessages.encodeReceipts(List.of(receipt))));
         }
     }
 

@@ -178,7 +178,9 @@ public final class AncestorEnvelopes implements UnitAncestry {
     EnvelopeOutcome findSettledOutcome(Envelope envelope) {
         ClientRecord client = registry.findClient(envelope.getClientId());
         if (client == null) {
-            return null;
+            return envelope.getKind() == EntryKind.ENCRYPTION_KEY && registry.isObsolete(envelope)
+                    ? EnvelopeOutcome.UNKNOWN
+                    : null;
         } else if (isFinal(envelope)
                 || envelope.getKind() == (client.isRevoked() ? EntryKind.REVOCATION : EntryKind.ENROLMENT)) {
             return EnvelopeOutcome.UNKNOWN;

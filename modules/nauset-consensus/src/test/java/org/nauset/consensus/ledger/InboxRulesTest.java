@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.DirectoryDigest;
 import org.nauset.protocol.block.Entry;
@@ -61,19 +60,20 @@ class InboxRulesTest {
 
     /** The five canonical encodings of small order, then the base point plus the prime, and with the unused bit set. */
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "0000000000000000000000000000000000000000000000000000000000000000",
-                "0100000000000000000000000000000000000000000000000000000000000000",
-                "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
-                "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
-                "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-                "f6ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-                "0900000000000000000000000000000000000000000000000000000000000080"
-            })
-    void smallOrderAndNonCanonicalKeysAreRejected(String hexKey) {
-        KeyPublication publication =
-                new KeyPublication(1, Bytes.wrap(HexFormat.of().parseHex(hexKey)), false);
+    @CsvSource({
+        "0000000000000000000000000000000000000000000000000000000000000000, true",
+        "0100000000000000000000000000000000000000000000000000000000000000, true",
+        "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800, true",
+        "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157, true",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f, true",
+        "f6ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f, false",
+        "0900000000000000000000000000000000000000000000000000000000000080, false"
+    })
+    void smallOrderAndNonCanonicalKeysAreRejected(String hexKey, boolean hasSmallOrder) {
+        byte[] key = HexFormat.of().parseHex(hexKey);
+        assertThat(HpkeKeys.encryptMessage(key, new byte[0], new byte[0]).isEmpty())
+                .isEqualTo(hasSmallOrder);
+        KeyPublication publication = new KeyPublication(1, Bytes.wrap(key), false);
         assertThat(state.executeEnvelope(signAsMember(1, 0, publication))).isEqualTo(EnvelopeOutcome.BAD_SIGNATURE);
     }
 

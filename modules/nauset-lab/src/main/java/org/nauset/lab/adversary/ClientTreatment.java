@@ -29,7 +29,8 @@ public final class ClientTreatment {
             ErrorCode.REVOKED,
             ErrorCode.BAD_SIGNATURE,
             ErrorCode.MALFORMED,
-            ErrorCode.FORBIDDEN, ErrorCode.WRONG_SESSION);
+            ErrorCode.FORBIDDEN,
+            ErrorCode.WRONG_SESSION);
 
     private final Predicate<FaultAction> isActive;
 
@@ -56,7 +57,8 @@ public final class ClientTreatment {
                 ? ApiErrors.createError(ErrorCode.OVERLOADED, "false refusal", RETRY_DELAY_MILLIS)
                 : ApiErrors.createError(REFUSAL_CODES.get(choice), "false refusal", EXCESSIVE_RETRY_DELAY_MILLIS)
                         .toBuilder()
-                        .setLowestOpenSequence(envelope.getFirstSequence() + SEQUENCE_EXCESS).setSessionNumber(envelope.getSessionId().number() + 1)
+                        .setLowestOpenSequence(envelope.getFirstSequence() + SEQUENCE_EXCESS)
+                        .setSessionNumber(envelope.getSessionId().number() + 1)
                         .build();
     }
 

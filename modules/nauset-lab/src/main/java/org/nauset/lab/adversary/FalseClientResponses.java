@@ -58,7 +58,8 @@ final class FalseClientResponses implements ServerInterceptor {
             case GatewayStatus status ->
                 status.toBuilder()
                         .setLowestOpenSequence(status.getLowestOpenSequence() + HINT_EXCESS)
-                        .setNextOrdinal(status.getNextOrdinal() + HINT_EXCESS).setSessionNumber(status.getSessionNumber() + HINT_EXCESS)
+                        .setNextOrdinal(status.getNextOrdinal() + HINT_EXCESS)
+                        .setSessionNumber(status.getSessionNumber() + HINT_EXCESS)
                         .build();
             default -> response;
         };

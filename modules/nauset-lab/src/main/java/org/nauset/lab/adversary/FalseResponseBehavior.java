@@ -72,21 +72,24 @@ final class FalseResponseBehavior implements ByzantineBehavior {
     /** Alters the entries under the real checkpoint, or makes a matching header that has no valid signature. */
     private BlockReply.Part falsifyPart(BlockReply.Part part) {
         List<Entry> entries = part.entries().stream()
-                .map(entry -> new Entry(entry.format(),
+                .map(entry -> new Entry(
+                        entry.format(),
                         entry.position(),
                         entry.kind(),
                         entry.memberIndex(),
                         entry.clientId(),
                         entry.ordinal(),
                         entry.sequence() + 1,
-                        entry.payload(), entry.attributes()))
+                        entry.payload(),
+                        entry.attributes()))
                 .toList();
         if (context.random().nextBoolean()) {
             return new BlockReply.Part(
                     part.checkpoint(), entries.isEmpty() ? List.of() : part.batch(), part.firstEntryIndex(), entries);
         }
         BlockHeader real = part.checkpoint().header();
-        BlockHeader header = new BlockHeader(real.format(),
+        BlockHeader header = new BlockHeader(
+                real.format(),
                 real.height(),
                 real.previousDigest(),
                 real.firstPosition(),
@@ -96,7 +99,9 @@ final class FalseResponseBehavior implements ByzantineBehavior {
                 real.batchDigest(),
                 real.timestampMillis() + 1,
                 real.snapshotDigest(),
-                real.snapshotBytes(), real.inboxRoot(), real.directoryDigest());
+                real.snapshotBytes(),
+                real.inboxRoot(),
+                real.directoryDigest());
         return new BlockReply.Part(new Checkpoint(header, part.checkpoint().signature()), part.batch(), 0, entries);
     }
 }

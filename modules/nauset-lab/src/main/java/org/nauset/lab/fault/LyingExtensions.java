@@ -45,7 +45,9 @@ final class LyingExtensions extends FaultExtensions {
 
     @Override
     public void handleEpochStart(ClusterContext cluster) {
-        Adversary next = adversaryFactory.apply(cluster); next.inheritEnvelopes(adversary); adversary = next;
+        Adversary next = adversaryFactory.apply(cluster);
+        next.inheritEnvelopes(adversary);
+        adversary = next;
     }
 
     @Override

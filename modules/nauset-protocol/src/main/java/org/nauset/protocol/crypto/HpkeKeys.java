@@ -2,12 +2,12 @@ package org.nauset.protocol.crypto;
 
 import java.math.BigInteger;
 import java.util.Optional;
+import java.util.Set;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.params.HKDFParameters;
-import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.Pack;
 
@@ -18,6 +18,14 @@ public final class HpkeKeys {
 
     private static final byte[] NO_ASSOCIATED_DATA = new byte[0];
     private static final BigInteger FIELD_PRIME = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+
+    /** Those of the curve and of its twist. A list spares validators a scalar multiplication that a flood could repeat. */
+    private static final Set<BigInteger> SMALL_ORDER_COORDINATES = Set.of(
+            BigInteger.ZERO,
+            BigInteger.ONE,
+            FIELD_PRIME.subtract(BigInteger.ONE),
+            new BigInteger("00b8495f16056286fdb1329ceb8d09da6ac49ff1fae35616aeb8413b7c7aebe0", 16),
+            new BigInteger("57119fd0dd4e22d8868e1c58c45c44045bef839c55b1d0b1248c50a3bc959c5f", 16));
 
     private HpkeKeys() {}
 
@@ -37,11 +45,8 @@ public final class HpkeKeys {
 
     /** True if publicKey is the canonical encoding of a point that does not have small order. */
     public static boolean isAdmissibleKey(byte[] publicKey) {
-        // X25519 multiplies by a multiple of the cofactor, so with any private key, exactly the points of small order
-        // give zero.
-        return new BigInteger(1, Arrays.reverse(publicKey)).compareTo(FIELD_PRIME) < 0
-                && X25519.calculateAgreement(
-                        new byte[X25519.SCALAR_SIZE], 0, publicKey, 0, new byte[X25519.POINT_SIZE], 0);
+        BigInteger coordinate = new BigInteger(1, Arrays.reverse(publicKey));
+        return coordinate.compareTo(FIELD_PRIME) < 0 && !SMALL_ORDER_COORDINATES.contains(coordinate);
     }
 
     /** Returns the encapsulated key followed by the ciphertext; empty if {@code publicKey} has small order. */

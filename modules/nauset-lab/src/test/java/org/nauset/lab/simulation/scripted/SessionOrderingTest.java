@@ -38,9 +38,9 @@ class SessionOrderingTest {
     void forgeryForTheNextSessionIsCheckedAndAddsNoEntry() {
         startCluster(FaultAction.FORGED_SESSIONS, ProtocolRules.NEWEST_VERSION);
         cluster.submitEnvelope(LIAR, signOpening(SessionId.NONE, FIRST));
-// Honest validators link no unit in which they have found a forgery.
-assertThat(readEntries()).isEmpty();
-openSession(SessionId.NONE, FIRST);
+        // Honest validators link no unit in which they have found a forgery.
+        assertThat(readEntries()).isEmpty();
+        openSession(SessionId.NONE, FIRST);
 
         assertThat(readEntries()).extracting(Entry::kind).containsExactly(EntryKind.OPEN_SESSION);
         assertLiarHasIncluded(FIRST.encode());
@@ -71,8 +71,11 @@ openSession(SessionId.NONE, FIRST);
         AtomicInteger submittedCount = new AtomicInteger();
         cluster.waitUntil("the activation", () -> {
             boolean isActive = changes.chain.getCommittee().epoch() == 1;
-if (!isActive) { cluster.submitEnvelope(0, signInstruction(WireFormat.V1, SessionId.NONE, submittedCount.incrementAndGet())); }
-return isActive;
+            if (!isActive) {
+                cluster.submitEnvelope(
+                        0, signInstruction(WireFormat.V1, SessionId.NONE, submittedCount.incrementAndGet()));
+            }
+            return isActive;
         });
 
         List<Entry> entries = readEntries();

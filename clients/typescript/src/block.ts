@@ -1,18 +1,22 @@
 /** Verification of checkpoints, receipts and the entry stream. */
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { type Attributes, decodeAttributes } from "./attributes.js";
 import type { EntryKind } from "./credentials.js";
 import {
   ByteReader,
   DIGEST_BYTES,
+  V4_PREFIX,
   VerificationError,
   computeHash,
   createSignedMessage,
+  encodeInteger,
   encodeLong,
 } from "./encoding.js";
 import type { Genesis } from "./genesis.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
-const HEADER_BYTES = 168;
+const V1_HEADER_BYTES = 168;
+const V4_HEADER_BYTES = 233;
 const SIGNATURE_BYTES = 48;
 const MAX_BATCH_RECEIPTS = 1024;
 /** Kind, member index, client ID, ordinal and sequence: the part that an entry and its leaf share. */
@@ -37,6 +41,7 @@ export interface Leaf {
   ordinal: bigint;
   sequence: bigint;
   payloadDigest: Buffer;
+  attributes: Attributes;
 }
 
 export interface LeafProof {
@@ -68,7 +73,9 @@ export interface Entry extends Leaf {
 
 export function verifyCheckpoint(genesis: Genesis, checkpoint: Buffer): BlockHeader {
   const reader = new ByteReader(checkpoint);
-  const header = decodeHeader(reader.readFixedBytes(HEADER_BYTES));
+  const header = decodeHeader(
+    reader.readFixedBytes(checkpoint[0] === V4_PREFIX[0] ? V4_HEADER_BYTES : V1_HEADER_BYTES),
+  );
   const signature = reader.readFixedBytes(SIGNATURE_BYTES);
   reader.checkEnd();
   const failure = `the checkpoint signature at height=${header.height} is invalid`;
@@ -133,14 +140,19 @@ class PartialBlock {
   addEntries(encoded: Buffer): Entry[] | undefined {
     const { header, entries } = this;
     for (const reader = new ByteReader(encoded); reader.hasRemaining();) {
+      const isV4 = reader.consumeV4Prefix();
       const fields = reader.readFixedBytes(ENTRY_FIELDS_BYTES);
       const payload = reader.readBytes();
-      this.payloadBytes += BigInt(payload.length);
+      const attributeItems = isV4 ? reader.readShortBytes() : Buffer.alloc(0);
+      this.payloadBytes += BigInt(payload.length + attributeItems.length);
       if (entries.length === header.entryCount || this.payloadBytes > header.payloadBytes) {
         throw new VerificationError(`the entries at height=${header.height} exceed their header`);
       }
       const position = header.firstPosition + BigInt(entries.length);
-      const leaf = Buffer.concat([encodeLong(position), fields, computeHash("payload", payload)]);
+      const leafFields = [encodeLong(position), fields, computeHash("payload", payload)];
+      const leaf = Buffer.concat(
+        isV4 ? [V4_PREFIX, ...leafFields, encodeInteger(attributeItems.length, 1), attributeItems] : leafFields,
+      );
       this.leafDigests.push(computeHash("leaf", leaf));
       entries.push({ ...decodeLeaf(leaf), header, payload });
     }
@@ -189,6 +201,7 @@ function verifyProof(header: BlockHeader, proof: LeafProof): Leaf {
 
 function decodeHeader(encoded: Buffer): BlockHeader {
   const reader = new ByteReader(encoded);
+  reader.consumeV4Prefix();
   const fields = {
     height: reader.readLong(),
     previousDigest: reader.readFixedBytes(DIGEST_BYTES),
@@ -204,6 +217,7 @@ function decodeHeader(encoded: Buffer): BlockHeader {
 
 function decodeLeaf(encoded: Buffer): Leaf {
   const reader = new ByteReader(encoded);
+  const isV4 = reader.consumeV4Prefix();
   const leaf = {
     position: reader.readLong(),
     kind: reader.readInteger(1),
@@ -212,6 +226,7 @@ function decodeLeaf(encoded: Buffer): Leaf {
     ordinal: reader.readLong(),
     sequence: reader.readLong(),
     payloadDigest: reader.readFixedBytes(DIGEST_BYTES),
+    attributes: isV4 ? decodeAttributes(reader.readShortBytes()) : {},
   };
   reader.checkEnd();
   return leaf;

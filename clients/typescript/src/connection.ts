@@ -12,9 +12,9 @@ import {
   verifyEntries,
   verifyReceipts,
 } from "./block.js";
-import { type Credentials, EntryKind } from "./credentials.js";
+import { type Credentials, EntryKind, usesGatewaySequence } from "./credentials.js";
 import { type CursorSource, type GatewayCursor, findCursor } from "./cursor.js";
-import { VerificationError } from "./encoding.js";
+import { V4_PROTOCOL_VERSION, VerificationError } from "./encoding.js";
 import {
   type Committee,
   type CommitteeMember,
@@ -54,6 +54,8 @@ export class RefusalError extends Error {
 export class ValidatorConnection {
   /** They have no deadline, and closing the gRPC client does not end started calls. */
   private readonly entryStreams = new Set<grpc.ClientReadableStream<EntryChunk>>();
+  /** The newest committee that this connection has verified, whose protocol version selects the envelope format. */
+  private committee: Committee;
 
   private constructor(
     private readonly genesis: Genesis,
@@ -62,7 +64,9 @@ export class ValidatorConnection {
     private readonly address: string,
     private readonly client: grpc.Client,
     private readonly metadata: grpc.Metadata,
-  ) {}
+  ) {
+    this.committee = createGenesisCommittee(genesis);
+  }
 
   static async open(
     genesis: Genesis,
@@ -99,6 +103,7 @@ export class ValidatorConnection {
       credentials.signToken(genesis.clusterId, validatorIndex, isGenesisKey ? undefined : validatorKey),
     );
     metadata.set("nauset-epoch", `${epoch}`);
+    metadata.set("nauset-protocol-version", `${V4_PROTOCOL_VERSION}`);
     return new ValidatorConnection(genesis, credentials, validatorIndex, address, client, metadata);
   }
 
@@ -114,6 +119,7 @@ export class ValidatorConnection {
     }
     let result: GatewayCursor | Committee = createGenesisCommittee(this.genesis);
     while ("epoch" in result) {
+      this.recordCommittee(result);
       result = await this.queryCommittee(result, addresses);
     }
     return result;
@@ -129,10 +135,39 @@ export class ValidatorConnection {
     payloads: Uint8Array[],
     timeoutMillis = DEFAULT_TIMEOUT_MILLIS,
   ): Promise<Receipt[]> {
-    const envelope = this.credentials.signEnvelope(this.genesis.clusterId, cursor.sequence, payloads);
     const outcome = new EnvelopeOutcome(cursor, payloads);
+    const deadline = Date.now() + timeoutMillis;
+    const copies = payloads.map((payload) => Buffer.from(payload));
+    const submitInVersion = (version: number) =>
+      this.submitEnvelope(
+        this.credentials.signEnvelope(this.genesis.clusterId, outcome.cursor.sequence, copies, version),
+        outcome,
+        deadline,
+      );
+    const signedVersion = this.committee.protocolVersion;
+    try {
+      return await submitInVersion(signedVersion);
+    } catch (error) {
+      // Once version 4 is active, a validator refuses the earlier format as malformed.
+      if (signedVersion < V4_PROTOCOL_VERSION && error instanceof RefusalError && error.code === "MALFORMED") {
+        const signal = AbortSignal.timeout(Math.max(0, Math.ceil(deadline - Date.now())));
+        this.recordCommittee(await this.requestNewestCommittee(this.committee, signal));
+        if (this.committee.protocolVersion >= V4_PROTOCOL_VERSION) {
+          return submitInVersion(this.committee.protocolVersion);
+        }
+      }
+      throw error;
+    }
+  }
+
+  private recordCommittee(proven: Committee): void {
+    this.committee = proven.epoch > this.committee.epoch ? proven : this.committee;
+  }
+
+  private async submitEnvelope(envelope: Buffer, outcome: EnvelopeOutcome, deadline: number): Promise<Receipt[]> {
+    const { cursor } = outcome;
     const abort = new AbortController();
-    const options = { deadline: Date.now() + timeoutMillis };
+    const options = { deadline };
     const { path, requestSerialize, responseDeserialize } = getMethod<SubmitResponse>("Submit");
     const call = this.client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, this.metadata, options);
     const batches = this.openStream<ReceiptBatch>("WatchReceipts", { fromOrdinal: `${cursor.ordinal}` }, options);
@@ -375,7 +410,7 @@ export class ValidatorConnection {
     const receipt = verifyReceipts(this.genesis, batch).find(
       (candidate) =>
         candidate.clientId.equals(this.credentials.clientId) &&
-        candidate.kind < EntryKind.ENROLMENT &&
+        usesGatewaySequence(candidate.kind) &&
         candidate.sequence === sequence,
     );
     if (receipt === undefined) {

@@ -3,6 +3,8 @@ import { readFileSync } from "node:fs";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import {
   DIGEST_BYTES,
+  V4_PREFIX,
+  V4_PROTOCOL_VERSION,
   computeHash,
   createSignedMessage,
   encodeBytes,
@@ -18,6 +20,16 @@ export enum EntryKind {
   CANCELLATION,
   ENROLMENT,
   REVOCATION,
+  OPEN_SESSION,
+  UNDELIVERABLE,
+  ENCRYPTION_KEY,
+}
+
+const NO_SESSION = Buffer.alloc(16);
+const NO_ATTRIBUTES = Buffer.alloc(1);
+
+export function usesGatewaySequence(kind: EntryKind): boolean {
+  return kind === EntryKind.INSTRUCTION || kind === EntryKind.CANCELLATION || kind === EntryKind.UNDELIVERABLE;
 }
 
 export function encodeIdentity(role: Role, memberIndex: number, publicKey: Uint8Array): Buffer {
@@ -50,21 +62,27 @@ export class Credentials {
     return Buffer.concat([this.#identity, ed25519.sign(message, this.#seed)]);
   }
 
-  /** Signs an ordered envelope of instructions. */
-  signEnvelope(clusterId: Buffer, firstSequence: bigint, payloads: Uint8Array[]): Buffer {
+  /** Signs an ordered envelope of instructions, for a cluster in which protocolVersion is active. */
+  signEnvelope(
+    clusterId: Buffer,
+    firstSequence: bigint,
+    payloads: Uint8Array[],
+    protocolVersion = V4_PROTOCOL_VERSION,
+  ): Buffer {
+    const isV4 = protocolVersion >= V4_PROTOCOL_VERSION;
     const kindAndFlag = Buffer.from([EntryKind.INSTRUCTION, 1]);
     const previousLink: Buffer = Buffer.alloc(DIGEST_BYTES);
-    const lastLink = payloads.reduce<Buffer>(
-      (link, payload, index) =>
-        computeHash("link", link, kindAndFlag, encodeLong(firstSequence + BigInt(index)), payload),
-      previousLink,
-    );
+    const lastLink = payloads.reduce<Buffer>((link, payload, index) => {
+      const sequence = encodeLong(firstSequence + BigInt(index));
+      return isV4
+        ? computeHash("link4", link, kindAndFlag, NO_SESSION, sequence, computeHash("payload", payload), NO_ATTRIBUTES)
+        : computeHash("link", link, kindAndFlag, sequence, payload);
+    }, previousLink);
     return Buffer.concat([
-      kindAndFlag,
-      this.clientId,
+      ...(isV4 ? [V4_PREFIX, kindAndFlag, this.clientId, NO_SESSION] : [kindAndFlag, this.clientId]),
       previousLink,
       encodeLong(firstSequence),
-      encodeList(payloads.map(encodeBytes)),
+      encodeList(payloads.map((payload) => Buffer.concat([...(isV4 ? [NO_ATTRIBUTES] : []), encodeBytes(payload)]))),
       ed25519.sign(createSignedMessage(clusterId, "envelope", this.clientId, lastLink), this.#seed),
     ]);
   }

@@ -3,6 +3,9 @@ import { createHash } from "node:crypto";
 
 export const FORMAT_VERSION = 1;
 export const DIGEST_BYTES = 32;
+/** The first protocol version whose envelopes, entries and headers start with V4_PREFIX, and this client's highest. */
+export const V4_PROTOCOL_VERSION = 4;
+export const V4_PREFIX = Buffer.from([0x84]);
 
 /** A validator sent something that violates its encoding or fails verification. */
 export class VerificationError extends Error {}
@@ -87,6 +90,18 @@ export class ByteReader {
 
   readBytes(): Buffer {
     return this.readFixedBytes(this.readInteger(4));
+  }
+
+  /** Reads a length of one byte, and that many bytes. */
+  readShortBytes(): Buffer {
+    return this.readFixedBytes(this.readInteger(1));
+  }
+
+  /** Returns true, and consumes it, if the next byte is V4_PREFIX. */
+  consumeV4Prefix(): boolean {
+    const hasPrefix = this.input[this.offset] === V4_PREFIX[0];
+    this.offset += hasPrefix ? 1 : 0;
+    return hasPrefix;
   }
 
   readList<Element>(readElement: () => Element): Element[] {

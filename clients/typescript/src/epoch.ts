@@ -16,7 +16,6 @@ const START_RECORD_TYPE = 192;
 const READY_STATEMENT_TYPE = 3;
 const PUBLIC_KEY_BYTES = 32;
 const BLS_KEY_BYTES = 96;
-const CHECKPOINT_BYTES = 216;
 
 export interface CommitteeMember {
   memberIndex: number;
@@ -27,6 +26,7 @@ export interface CommitteeMember {
 
 export interface Committee {
   epoch: number;
+  protocolVersion: number;
   members: CommitteeMember[];
 }
 
@@ -41,7 +41,11 @@ export function getGenesisMember(genesis: Genesis, memberIndex: number): Committ
 }
 
 export function createGenesisCommittee(genesis: Genesis): Committee {
-  return { epoch: 0, members: genesis.document.members.map((_member, index) => getGenesisMember(genesis, index)) };
+  return {
+    epoch: 0,
+    protocolVersion: genesis.protocolVersion,
+    members: genesis.document.members.map((_member, index) => getGenesisMember(genesis, index)),
+  };
 }
 
 export function computeFaultBound(validatorCount: number): number {
@@ -68,8 +72,7 @@ export function verifyEpochProof(genesis: Genesis, previous: Committee, proof: B
   reader.readList(() => reader.readFixedBytes(BLS_KEY_BYTES)); // The checkpoint share keys.
   const keys = proof.subarray(keysOffset, reader.getOffset());
   const batchPrefix = reader.readFixedBytes(DIGEST_BYTES);
-  const header = verifyCheckpoint(genesis, reader.readFixedBytes(CHECKPOINT_BYTES));
-  reader.checkEnd();
+  const header = verifyCheckpoint(genesis, proof.subarray(reader.getOffset()));
 
   const readyType = encodeInteger(READY_STATEMENT_TYPE, 1);
   const readyDigest = computeHash("control-record", readyType, encodeLong(counter + 1n), startDigest, keys);
@@ -95,7 +98,8 @@ export function verifyEpochProof(genesis: Genesis, previous: Committee, proof: B
 
 function readCommittee(reader: ByteReader): Committee {
   const epoch = reader.readInteger(4);
-  reader.readFixedBytes(2 + 5 * 4); // The protocol version and the parameters before fixed_votes.
+  const protocolVersion = reader.readInteger(2);
+  reader.readFixedBytes(5 * 4); // The parameters before fixed_votes.
   reader.readBytes();
   reader.readFixedBytes(6 * 4);
   const members = reader.readList(() => {
@@ -109,5 +113,5 @@ function readCommittee(reader: ByteReader): Committee {
     return { memberIndex, clientAddress, validatorKey, memberKey };
   });
   reader.readFixedBytes(2); // The next member index.
-  return { epoch, members };
+  return { epoch, protocolVersion, members };
 }

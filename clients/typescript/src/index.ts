@@ -1,3 +1,4 @@
+export type { Attributes } from "./attributes.js";
 export {
   type BlockHeader,
   type Entry,

@@ -1,6 +1,6 @@
 /** The outcome of one envelope, from verified receipts. */
 import type { Receipt } from "./block.js";
-import { EntryKind } from "./credentials.js";
+import { EntryKind, usesGatewaySequence } from "./credentials.js";
 import type { GatewayCursor } from "./cursor.js";
 import { computeHash } from "./encoding.js";
 
@@ -46,7 +46,7 @@ export class EnvelopeOutcome {
       throw new RevokedError(receipt, this.listOwnReceipts());
     }
     const payloadIndex = Number(receipt.sequence - this.cursor.sequence);
-    if (receipt.kind < EntryKind.ENROLMENT && payloadIndex >= 0 && payloadIndex < this.receipts.length) {
+    if (usesGatewaySequence(receipt.kind) && payloadIndex >= 0 && payloadIndex < this.receipts.length) {
       this.receipts[payloadIndex] = receipt;
     }
   }
@@ -72,6 +72,7 @@ export class EnvelopeOutcome {
     return this.receipts.map((receipt, index) =>
       receipt?.kind === EntryKind.INSTRUCTION &&
       receipt.ordinal >= this.cursor.ordinal &&
+      receipt.attributes.recipients === undefined &&
       receipt.payloadDigest.equals(this.payloadDigests[index]!)
         ? receipt
         : undefined,

@@ -22,10 +22,11 @@ const genesis = new Genesis(vectors.genesis);
 const credentials = new Credentials("gateway", vectors.gateway.member_index, vectors.gateway.key_file);
 const checkpoint = parseHex(vectors.block.checkpoint);
 const entries = parseHex(vectors.block.entries);
-const proofs: LeafProof[] = vectors.block.proofs.map((proof: { leaf: string; merkle_path: string }) => ({
+const parseProof = (proof: { leaf: string; merkle_path: string }) => ({
   leaf: parseHex(proof.leaf),
   merklePath: parseHex(proof.merkle_path),
-}));
+});
+const proofs: LeafProof[] = vectors.block.proofs.map(parseProof);
 
 function flipBit(input: Buffer, byteIndex: number): Buffer {
   const output = Buffer.from(input);
@@ -47,8 +48,33 @@ test("computes the cluster ID, client ID, token and envelope", () => {
   const token = credentials.signToken(genesis.clusterId, vectors.token.validator_index);
   assert.equal(token.toString("hex"), vectors.token.encoded);
   const payloads = vectors.envelope.payloads.map((text: string) => Buffer.from(text));
-  const envelope = credentials.signEnvelope(genesis.clusterId, BigInt(vectors.envelope.first_sequence), payloads);
+  const envelope = credentials.signEnvelope(genesis.clusterId, BigInt(vectors.envelope.first_sequence), payloads, 3);
   assert.equal(envelope.toString("hex"), vectors.envelope.encoded);
+  assert.equal(credentials.signEnvelope(genesis.clusterId, 0n, payloads).toString("hex"), vectors.version_4.envelope);
+});
+
+test("verifies a version 4 block, and its attributes", async () => {
+  const { block, checkpoint_public_key, request_digest } = vectors.version_4;
+  const blockGenesis = Object.assign(new Genesis(vectors.genesis), {
+    document: { ...vectors.genesis, checkpoint_public_key },
+  });
+  const chunk = { checkpoint: parseHex(block.checkpoint), entries: parseHex(block.entries) };
+  const receipts = verifyReceipts(blockGenesis, { checkpoint: chunk.checkpoint, proofs: block.proofs.map(parseProof) });
+  const expectedAttributes = [
+    { session: { number: 1n, nonce: parseHex("0000000000000007"), firstSequence: 0n, usedSession: 0n } },
+    { requestDigest: parseHex(request_digest), recipients: [1, 3], directoryVersion: 2 },
+  ];
+  assert.deepEqual(
+    receipts.map((receipt) => receipt.attributes),
+    expectedAttributes,
+  );
+  const entryAttributes = [];
+  for await (const entry of verifyEntries(blockGenesis, [chunk], 0n)) {
+    entryAttributes.push(entry.attributes);
+  }
+  assert.deepEqual(entryAttributes, expectedAttributes);
+  const altered = { ...chunk, entries: flipBit(chunk.entries, chunk.entries.length - 1) };
+  await assert.rejects(verifyEntries(blockGenesis, [altered], 0n).next(), VerificationError);
 });
 
 test("accepts a certificate only for its validator and cluster", () => {
@@ -141,7 +167,7 @@ test("rejects an epoch proof that is out of order, altered or approved by other 
     index < 2 ? member : { ...member, memberKey: member.validatorKey },
   );
   assert.throws(
-    () => verifyEpochProof(epochGenesis, { epoch: 0, members }, epochProofs[0]!),
+    () => verifyEpochProof(epochGenesis, { ...first, members }, epochProofs[0]!),
     /approvalCount=[12]; expected 3/,
   );
 });

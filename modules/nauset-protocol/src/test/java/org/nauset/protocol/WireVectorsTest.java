@@ -25,18 +25,22 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.InboxHead;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Genesis;
@@ -100,25 +104,71 @@ class WireVectorsTest {
     }
 
     @Test
+    void computesTheVersion4EnvelopesAndTheirBlock() {
+        Digest clientId = gateway.toIdentity().computeId();
+        assertThat(Envelope.sign(context, gatewayKey, EntryKind.INSTRUCTION, true, clientId, 0, getPayloads())
+                        .getEncoded())
+                .isEqualTo(getBytes("/version_4/envelope"));
+        Envelope opening =
+                Envelope.createOpenSession(clientId, SessionId.NONE, 7).copyWithSignature(context, gatewayKey);
+        assertThat(opening.getEncoded()).isEqualTo(getBytes("/version_4/open_session"));
+        SessionId sessionId = opening.decodeOpenedSessionId();
+        Attributes attributes = Attributes.NONE
+                .withDirectoryVersion(2)
+                .withRecipients(List.of(3, 1))
+                .withRequestDigest(getBytes("/version_4/request_digest"))
+                .withDeadlineMillis(2000);
+        Envelope instruction = Envelope.createUnsigned(
+                        new EnvelopeHeader(WireFormat.V4, EntryKind.INSTRUCTION, false, clientId, sessionId),
+                        0,
+                        getPayloads().subList(0, 1),
+                        List.of(attributes))
+                .copyWithSignature(context, gatewayKey);
+        assertThat(instruction.getEncoded()).isEqualTo(getBytes("/version_4/session_envelope"));
+
+        CertifiedBlock block = verifyBlock("/version_4/block", getBytes("/version_4/checkpoint_public_key"));
+        int memberIndex = gateway.memberIndex();
+        assertThat(block.entries())
+                .containsExactly(
+                        Entry.create(0, memberIndex, clientId, 0, opening, 0, 1000)
+                                .withSessionStart(new SessionStart(sessionId, 0, 0)),
+                        Entry.create(1, memberIndex, clientId, 1, instruction, 0, 1000));
+        Digest delivered =
+                InboxHead.computeEntriesDigest(block.tree().computeLeafDigest(1).toBytes());
+        assertThat(block.getHeader().inboxRoot())
+                .isEqualTo(InboxHead.computeRoot(List.of(
+                        new InboxHead(0, 0, Digest.ZERO),
+                        new InboxHead(1, 1, delivered),
+                        new InboxHead(2, 0, Digest.ZERO),
+                        new InboxHead(3, 1, delivered))));
+    }
+
+    @Test
     void verifiesTheBlockAndComputesItsProofs() {
-        Checkpoint checkpoint = ByteReader.decode(getBytes("/block/checkpoint"), Checkpoint::read);
-        checkpoint.verifySignature(
-                context,
-                BlsKeys.decodeVerifyingKey(genesis.checkpointPublicKey().toByteArray()));
-        assertThat(checkpoint.header().computeDigest().toBytes()).isEqualTo(getBytes("/block/header_digest"));
+        assertThat(verifyBlock("/block", genesis.checkpointPublicKey()).entries())
+                .extracting(Entry::payload)
+                .isEqualTo(getPayloads());
+    }
+
+    private CertifiedBlock verifyBlock(String pointer, Bytes publicKey) {
+        Checkpoint checkpoint = ByteReader.decode(getBytes(pointer + "/checkpoint"), Checkpoint::read);
+        checkpoint.verifySignature(context, BlsKeys.decodeVerifyingKey(publicKey.toByteArray()));
+        assertThat(checkpoint.header().computeDigest().toBytes()).isEqualTo(getBytes(pointer + "/header_digest"));
 
         List<Entry> entries = new ArrayList<>();
-        for (ByteReader reader = new ByteReader(getBytes("/block/entries")); reader.getRemainingBytes() > 0; ) {
+        for (ByteReader reader = new ByteReader(getBytes(pointer + "/entries")); reader.getRemainingBytes() > 0; ) {
             entries.add(Entry.read(reader, checkpoint.header().firstPosition() + entries.size()));
         }
-        assertThat(entries).extracting(Entry::payload).isEqualTo(getPayloads());
+        assertThat(checkpoint.header().computeEntriesBytes())
+                .isEqualTo(getBytes(pointer + "/entries").getLength());
         MerkleTree tree = CertifiedBlock.verifyEntries(checkpoint.header(), entries);
         for (int index = 0; index < entries.size(); index++) {
-            String proof = "/block/proofs/" + index;
+            String proof = pointer + "/proofs/" + index;
             assertThat(entries.get(index).computeLeaf())
                     .isEqualTo(ByteReader.decode(getBytes(proof + "/leaf"), EntryLeaf::read));
             assertThat(tree.getPath(index)).isEqualTo(getBytes(proof + "/merkle_path"));
         }
+        return new CertifiedBlock(checkpoint, List.of(), entries, tree);
     }
 
     private Bytes signV1Envelope(List<Attributes> attributes) {

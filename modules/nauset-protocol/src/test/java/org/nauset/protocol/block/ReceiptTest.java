@@ -43,10 +43,10 @@ class ReceiptTest {
         receipt.leaf().write(leaf);
 
         for (int offset = 0; offset < leaf.getLength(); offset++) {
-            assertInvalid(new Receipt(
-                    ByteReader.decode(SampleValues.flipBit(leaf.toBytes(), offset), EntryLeaf::read),
-                    path,
-                    block.checkpoint()));
+            Bytes altered = SampleValues.flipBit(leaf.toBytes(), offset);
+            assertThatThrownBy(() -> new Receipt(ByteReader.decode(altered, EntryLeaf::read), path, block.checkpoint())
+                            .verifyPath())
+                    .isInstanceOf(MalformedException.class);
         }
         for (int offset = 0; offset < path.getLength(); offset++) {
             assertInvalid(new Receipt(receipt.leaf(), SampleValues.flipBit(path, offset), block.checkpoint()));

@@ -89,7 +89,7 @@ public record Codec<T>(
                 .usingRecursiveComparison()
                 .withEqualsForType(Bytes::equals, Bytes.class)
                 .withEqualsForType(BitSet::equals, BitSet.class)
-                .ignoringFields("lastLink")
+                .ignoringFields("lastLink", "payloadDigests")
                 .isEqualTo(value);
         assertThat(decodeCanonically(encoded.slice(0, new Random(seed).nextInt(encoded.getLength()))))
                 .as("a prefix of a %s", name)

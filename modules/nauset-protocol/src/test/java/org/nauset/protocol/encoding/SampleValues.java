@@ -18,8 +18,13 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -103,8 +108,22 @@ public final class SampleValues {
     }
 
     public Envelope createEnvelope() {
-        EntryKind kind = EntryKind.decode(random.nextInt(4));
-        if (kind.isRegistration()) {
+        EntryKind kind = EntryKind.decode(random.nextInt(EntryKind.values().length));
+        if (kind == EntryKind.OPEN_SESSION) {
+            return Envelope.createOpenSession(GATEWAY_ID, createSessionId(), random.nextLong())
+                    .copyWithSignature(CONTEXT, GATEWAY_KEY);
+        } else if (kind == EntryKind.ENCRYPTION_KEY) {
+            KeyPublication publication = new KeyPublication(0, createDigest().toBytes(), random.nextBoolean());
+            return Envelope.signKeyPublication(
+                    CONTEXT, createKey(CLUSTER.memberSecrets().get(0).memberSeed()), random.nextInt(3), publication);
+        } else if (kind == EntryKind.UNDELIVERABLE) {
+            // No envelope has this kind, but an instruction with recipients can become such an entry.
+            EnvelopeHeader header = new EnvelopeHeader(
+                    WireFormat.V4, EntryKind.INSTRUCTION, random.nextBoolean(), GATEWAY_ID, createSessionId());
+            Attributes attributes = createAttributes(EntryKind.INSTRUCTION).withDeadlineMillis(createCounter());
+            return Envelope.createUnsigned(header, createCounter(), List.of(createBytes(9)), List.of(attributes))
+                    .copyWithSignature(CONTEXT, GATEWAY_KEY);
+        } else if (kind.isRegistration()) {
             ClientIdentity identity = createIdentity();
             return Envelope.signRegistration(
                     CONTEXT,
@@ -157,14 +176,35 @@ public final class SampleValues {
     }
 
     public Entry createEntry(long position) {
+        EntryKind kind = EntryKind.decode(random.nextInt(EntryKind.values().length));
         return new Entry(
+                WireFormat.V4,
                 position,
-                EntryKind.decode(random.nextInt(4)),
+                kind,
                 random.nextInt(4),
                 createDigest(),
                 createCounter(),
                 createCounter(),
-                createBytes(random.nextInt(20)));
+                createBytes(random.nextInt(20)),
+                createAttributes(kind));
+    }
+
+    private SessionId createSessionId() {
+        return new SessionId(random.nextInt(1, 100), random.nextLong());
+    }
+
+    /** Every item that an entry of kind can have. */
+    private Attributes createAttributes(EntryKind kind) {
+        Attributes request = Attributes.NONE.withRequestDigest(createDigest().toBytes());
+        return switch (kind) {
+            case INSTRUCTION ->
+                request.withRecipients(createList(1, 8, () -> random.nextInt(64)))
+                        .withDirectoryVersion(random.nextInt(9));
+            case CANCELLATION, UNDELIVERABLE -> request;
+            case OPEN_SESSION ->
+                Attributes.NONE.withSessionStart(new SessionStart(createSessionId(), createCounter(), 0));
+            case ENROLMENT, REVOCATION, ENCRYPTION_KEY -> Attributes.NONE;
+        };
     }
 
     public Checkpoint createCheckpoint() {

@@ -1,6 +1,6 @@
 /** Needs a running test cluster, whose directory is in NAUSET_CLUSTER_DIRECTORY, and the command in NAUSET_COMMAND. */
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { type Client, status } from "@grpc/grpc-js";
 import {
   ConflictError,
@@ -205,7 +206,13 @@ test("finds the cursor through the address that its connection was opened with",
   context.after(() => gateway.close());
   await gateway.getGatewayCursor();
   const socketCount = sockets.length;
-  // A new cluster leaves epoch 0 by itself, and a later epoch's query opens connections of its own.
+  // A later epoch's query opens connections of its own.
+  const proposalFile = join(directory, "refresh.json");
+  const runAsMember = (index: number, ...words: string[]) =>
+    promisify(execFile)(command, ["reconfigure", ...words, `--config=${directory}/members/${index}/member.toml`]);
+  rmSync(proposalFile, { force: true });
+  await runAsMember(0, "propose", "--output", proposalFile);
+  await Promise.all([0, 1, 2].map((index) => runAsMember(index, "approve", proposalFile)));
   while (sockets.length === socketCount && !context.signal.aborted) {
     await gateway.getGatewayCursor({ 1: genesis.getMember(2).client_address });
   }

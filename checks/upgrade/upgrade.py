@@ -94,7 +94,9 @@ def run_earlier_releases(cluster: Cluster, releases: list[str]) -> None:
             cluster.start_validator(index, release)
         for index in range(VALIDATOR_COUNT):
             cluster.wait_until_ready(index)
-        if release != releases[0]:
+        if release == PREVIOUS != releases[0]:
+            activate_without_last_validator(cluster)
+        elif release != releases[0]:
             cluster.approve_change(f"--protocol-version {PROTOCOL_VERSIONS[release]}", release)
         if cluster.epoch > 0:
             cluster.wait_for_epoch()
@@ -107,6 +109,18 @@ def run_earlier_releases(cluster: Cluster, releases: list[str]) -> None:
             files = read_files("validators/0")
             cluster.run_command("validator run --config validators/0/validator.toml", f"run release {PREVIOUS}")
             check_equal("files are unchanged after the refused start", read_files("validators/0") == files, True)
+
+
+def activate_without_last_validator(cluster: Cluster) -> None:
+    """With the proofs, the current release accepts data that ends in a version in which it does not vote."""
+    index = VALIDATOR_COUNT - 1
+    cluster.stop_validator(index)
+    cluster.approve_change(f"--protocol-version {PROTOCOL_VERSIONS[PREVIOUS]}", PREVIOUS)
+    cluster.wait_for_epoch()
+    cluster.run_command(f"reconfigure status --config reader.toml --export-epochs validators/{index}/epochs.json")
+    cluster.start_validator(index, CURRENT)
+    cluster.wait_until_ready(index)
+    cluster.restart_validator(index, PREVIOUS)
 
 
 def start_database(cluster: Cluster) -> str:

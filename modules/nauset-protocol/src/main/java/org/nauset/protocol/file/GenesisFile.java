@@ -85,7 +85,12 @@ public final class GenesisFile {
                 genesis.beaconPublicKey(),
                 genesis.checkpointPublicKey(),
                 genesis.initialClients());
-        JsonDocuments.writeFile(file, document);
+        Map<String, Object> fields = JsonDocuments.parseFields(JsonDocuments.formatDocument(document, false));
+        if (document.formatVersion() == 1) {
+            // Earlier releases reject an unknown field.
+            fields.keySet().removeAll(FORMAT_1_DEFAULTS.keySet());
+        }
+        JsonDocuments.writeFile(file, fields);
     }
 
     /** @throws IllegalArgumentException if a public key is not a point of prime order */

@@ -39,12 +39,13 @@ class GenesisFileTest {
 
     /** WireVectorsTest checks that a file of format 1 keeps its cluster ID. */
     @Test
-    void firstProtocolVersionDefinesTheClusterAndItsFirstCommittee() {
+    void firstProtocolVersionDefinesTheClusterAndItsFirstCommittee() throws IOException {
         Set<Digest> clusterIds = new HashSet<>();
         for (int version = 1; version <= ProtocolRules.NEWEST_VERSION; version++) {
             GenesisFile.write(file, genesis.withProtocolVersion(version));
             assertThat(GenesisFile.read(file).createCommittee().protocolVersion())
                     .isEqualTo(version);
+            assertThat(Files.readString(file).contains("protocol_version")).isEqualTo(version > 1);
             clusterIds.add(GenesisFile.read(file).computeSigningContext().clusterId());
         }
         assertThat(clusterIds).hasSize(ProtocolRules.NEWEST_VERSION);

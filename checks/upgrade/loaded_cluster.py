@@ -163,15 +163,15 @@ class Cluster:
         result = json.loads(run_nauset(release, "receipt verify --genesis genesis.json -", text))
         check_equal(f"{release} verified_count", result["verified_count"], len(receipts))
 
-    def check_validators(self, releases: list[str]) -> None:
-        """Every validator runs the current release, agrees with the others and holds every block."""
+    def check_validators(self, releases: list[str], audited_indexes: Iterable[int]) -> None:
+        """Every validator runs the current release and agrees with the others. The audited ones hold every block."""
         version = run_nauset(CURRENT, "--version").split()[1]
         for release in releases:
             run_nauset(release, "audit compare --config reader.toml")
             for status in map(json.loads, run_nauset(release, "status --config reader.toml").splitlines()):
                 check_equal("muted_validators", status["muted_validators"], [])
                 check_equal("software_version", status["software_version"], version)
-        for index in self.validators:
+        for index in audited_indexes:
             summary = run_nauset(CURRENT, f"audit verify --genesis genesis.json validators/{index}/data").splitlines()[-1]
             check_equal(f"first_height of validator_index={index}", json.loads(summary)["first_height"], 1)
         for log_file in Path().glob("validator-*.log"):

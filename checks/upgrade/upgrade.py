@@ -155,7 +155,7 @@ def upgrade_validators(cluster: Cluster) -> None:
     cluster.run_command(proposal, "validators of [member-3] lack")
     cluster.restart_validator(3, CURRENT)
     cluster.wait_for_receipts()
-    cluster.check_validators([PREVIOUS, CURRENT])
+    cluster.check_validators([PREVIOUS, CURRENT], [REMOVED_INDEX])
 
 
 def upgrade_clients(cluster: Cluster) -> None:
@@ -267,7 +267,7 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
     cluster.finish_clients()
     revoked_members = {entry["member"] for entry in cluster.check_order() if entry["kind"] == "revocation"}
     check_equal("revoked_members", revoked_members, {REMOVED_INDEX})
-    cluster.check_validators([CURRENT])
+    cluster.check_validators([CURRENT], cluster.validators)
 
 
 def run_command() -> None:

@@ -4,7 +4,10 @@ import java.security.SecureRandom;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -75,7 +78,7 @@ public final class SqlRowStore implements RowStore {
             String message = String.valueOf(Objects.requireNonNullElse(exception.getNextException(), exception)
                     .getMessage());
             throw database.isCorruption(exception)
-                    ? checker.recordDamage(message)
+                    ? checker.recordDamage(message + "; if that persists, restore a backup or begin with an empty journal")
                     : new JournalException(message, exception);
         }
     }
@@ -133,20 +136,21 @@ public final class SqlRowStore implements RowStore {
     @Override
     public void rebuildTable(Table table, Predicate<StoredRow> filter) throws JournalException {
         String copyName = table.sqlName + "_copy";
-        List<StoredRow> batch = new ArrayList<>();
+        // A damaged table may have a key twice.
+        Map<Bytes, StoredRow> batch = new HashMap<>();
         runSql(() -> {
             SqlSchema.createTable(statements, table, copyName);
             scanTable(table, result -> {
                 StoredRow row = readRow(result);
                 if (filter.test(row)) {
-                    batch.add(row);
+                    batch.put(row.key(), row);
                 }
                 if (batch.size() == StatementCache.MAX_LIST_LENGTH) {
-                    writeRows(table, copyName, batch);
+                    writeRows(table, copyName, batch.values());
                     batch.clear();
                 }
             });
-            writeRows(table, copyName, batch);
+            writeRows(table, copyName, batch.values());
             statements.updateRows("DROP TABLE " + table.sqlName);
             return statements.updateRows("ALTER TABLE " + copyName + " RENAME TO " + table.sqlName);
         });
@@ -222,7 +226,7 @@ public final class SqlRowStore implements RowStore {
         return statements.scanRows(formatSelect(table), maxRowBytes, handler);
     }
 
-    private int writeRows(Table table, String name, List<StoredRow> rows) throws SQLException {
+    private int writeRows(Table table, String name, Collection<StoredRow> rows) throws SQLException {
         return statements.updateBatch(
                 """
                 INSERT INTO %1$s (key_digest, %2$s, content, checksum) VALUES (?, ?, ?, ?) ON CONFLICT (key_digest)

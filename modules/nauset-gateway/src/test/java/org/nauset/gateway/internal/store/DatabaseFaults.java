@@ -31,7 +31,7 @@ public final class DatabaseFaults {
         return identity -> wrapDatabase(connector.openDatabase(identity));
     }
 
-    static Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
+    public static Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException exception) {

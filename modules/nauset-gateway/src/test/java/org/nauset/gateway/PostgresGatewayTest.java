@@ -1,0 +1,92 @@
+package org.nauset.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nauset.client.fake.FakeCluster.waitUntil;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.store.Database;
+import org.nauset.gateway.internal.store.JournalIdentity;
+import org.nauset.gateway.internal.store.PostgresDatabases;
+import org.nauset.gateway.internal.store.PostgresServer;
+import org.nauset.gateway.internal.store.TestDatabases;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.grpc.ErrorCode;
+
+class PostgresGatewayTest extends GatewayFixture {
+    PostgresGatewayTest() {
+        product = TestDatabases.Product.POSTGRES;
+    }
+
+    /** No session can take a row lock from a frozen server process. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void standbyReplacesAFrozenServerProcessOnceThatHoldsNoRowLock(boolean hasRowLock) throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        payAndCommitKeys(first, 1);
+        first.close();
+        // A wait for a row lock then shows in the status.
+        ((PostgresDatabases) databases).setDefault("a", "lock_timeout = '1s'");
+        try (Database holder = databases.getConnector("a")
+                .openDatabase(new JournalIdentity(Digest.ZERO, cluster.getGatewayCredentials(0).getClientId(), Bytes.EMPTY))) {
+            assertThat(holder.tryLock(false)).isTrue();
+            String processId = PostgresDatabases.queryValue(holder, "SELECT pg_backend_pid()");
+            holder.getConnection().setAutoCommit(false);
+            PostgresDatabases.queryValue(holder, hasRowLock ? "UPDATE nauset_gateway SET generation = 0 RETURNING id" : "SELECT id FROM nauset_gateway");
+            startTimeout = Duration.ZERO;
+            DurableGateway standby;
+            PostgresServer.runShell("kill -STOP " + processId);
+            try {
+                DurableGateway opened = openGateway(getJournal("a"));
+                standby = opened;
+                if (hasRowLock) {
+                    waitUntil(() -> opened.getStatus().detail().contains("lock timeout"));
+                    assertRefused(standby.submit("k1", createPayload(1)), ErrorCode.UNAVAILABLE);
+                } else {
+                    waitForPhase(standby, Phase.ACTIVE);
+                    payKeys(standby, 0, 2);
+                }
+            } finally {
+                PostgresServer.runShell("kill -CONT " + processId);
+            }
+            waitForPhase(standby, Phase.ACTIVE);
+            payKeys(standby, 0, 3);
+            assertOrderedOnce(3);
+        }
+    }
+
+    @Test
+    void standbyReplacesAnInstanceThatFreezesInsideATransaction() throws Exception {
+        JournalSettings journal = getJournal("a");
+        ((PostgresDatabases) databases).setDefault("a", "track_activities = off");
+        DurableGateway former = openGateway(addFaults(journal));
+        waitForPhase(former, Phase.ACTIVE);
+        DurableGateway standby = openGateway(journal);
+        assertThat(standby.getStatus().phase()).isEqualTo(Phase.STANDBY);
+        assertRefused(standby.find("k0"), ErrorCode.UNAVAILABLE);
+
+        faults.resumeSignal = new CountDownLatch(1);
+        CompletableFuture<DurableSubmission> frozenReply = former.submit("k1", createPayload(1));
+        try {
+            waitForPhase(standby, Phase.ACTIVE);
+            payKeys(standby, 0, 2);
+        } finally {
+            faults.resumeSignal.countDown();
+        }
+        assertRefused(frozenReply, ErrorCode.UNAVAILABLE);
+        waitForPhase(former, Phase.STANDBY);
+
+        standby.close();
+        waitForPhase(former, Phase.ACTIVE);
+        payKeys(former, 0, 3);
+        assertOrderedOnce(3);
+    }
+
+}
+

@@ -1,0 +1,106 @@
+package org.nauset.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.Submission;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.store.TestDatabases;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
+
+/** A cluster that starts before protocol version 4. */
+@ParameterizedClass
+@EnumSource(TestDatabases.Product.class)
+class UpgradeTest extends GatewayFixture {
+    /** The dump holds the orphan k0, the final k1, the expired k4, the pending k2, and k3 with a requested cancellation. */
+    @BeforeEach
+    void restoreFormat1Journal() throws Exception {
+        replaceCluster(ProtocolRules.FIRST_VERSION);
+        try (Gateway earlier = cluster.openGateway(0)) {
+            List<Submission> history = new ArrayList<>(List.of(earlier.submit(0, createPayload(0))));
+            LongStream.rangeClosed(1, 32).forEach(sequence -> history.add(earlier.cancel(sequence)));
+            history.add(earlier.submit(33, createPayload(1)));
+            history.add(earlier.submit(34, createPayload(4), Instant.ofEpochSecond(1)));
+            history.forEach(FakeCluster::waitForOutcome);
+        }
+        databases.executeSql("a", Files.readString(product.getFixtureDirectory(1).resolve("journal.sql")));
+    }
+
+    @Test
+    void instanceLeavesTheJournalUntouchedUntilTheActivation() throws Exception {
+        DurableGateway gateway = openUpgradedGateway();
+        assertThat(gateway.getStatus().phase()).isEqualTo(Phase.STANDBY);
+        assertThat(gateway.getStatus().detail()).contains("protocol_version=4");
+        assertRefused(gateway.submit("k5", createPayload(5)), ErrorCode.UNAVAILABLE);
+        // The insert fails unless the row has the dump's values.
+        databases.executeSql("a", "CREATE TABLE probe (value BIGINT CHECK (value = 1)); INSERT INTO probe SELECT generation + format_version FROM nauset_gateway");
+
+        cluster.activateSessionVersion();
+        waitForPhase(gateway, Phase.ACTIVE);
+        payKeys(gateway, 0, 3);
+        assertOrderedOnce(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void journalOfFormat1OpensWhole(boolean arePendingRowsFinal) throws Exception {
+        if (arePendingRowsFinal) {
+            try (Gateway earlier = cluster.openGateway(0)) {
+                FakeCluster.waitForOutcome(earlier.submit(35, createPayload(2)));
+                FakeCluster.waitForOutcome(earlier.cancel(36));
+            }
+        }
+        cluster.activateSessionVersion();
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway gateway = openUpgradedGateway();
+            waitForPhase(gateway, Phase.ACTIVE);
+            List<DurableSubmission> known = submitKeys(gateway, 0, 5);
+            assertThat(known).extracting(DurableSubmission::sequence).containsExactly(0L, 33L, 35L, 36L, 34L);
+            assertThat(known)
+                    .extracting(submission -> waitForResult(submission.outcome()).status().name())
+                    .containsExactly("FINAL", "FINAL", "FINAL", "CANCELLED", "EXPIRED");
+            known.forEach(submission -> cluster.getContext().getVerifier().verifyReceipt(waitForResult(submission.outcome()).receipt()));
+            assertRefused(gateway.find("k5"), ErrorCode.NOT_FOUND);
+            gateway.close();
+        }
+        assertOrderedOnce(3);
+    }
+
+    @Test
+    void cancellationAfterABackupOfFormat1RefusesUnknownKeys() throws Exception {
+        try (Gateway earlier = cluster.openGateway(0)) {
+            FakeCluster.waitForOutcome(earlier.cancel(37));
+        }
+        cluster.activateSessionVersion();
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway gateway = openUpgradedGateway();
+            waitForPhase(gateway, Phase.ACTIVE);
+            assertAmbiguous(gateway, 5);
+            assertUnknownOutcome(gateway, 2);
+            payKeys(gateway, 0, 2);
+            gateway.close();
+        }
+        assertOrderedOnce(2);
+    }
+
+    /** The dump's outcomes are within its retention. */
+    private DurableGateway openUpgradedGateway() throws Exception {
+        return openGateway(getJournal("a").withKeyRetention(Duration.ofDays(36_500)));
+    }
+}

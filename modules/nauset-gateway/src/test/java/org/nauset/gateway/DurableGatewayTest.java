@@ -62,7 +62,9 @@ class DurableGatewayTest extends GatewayFixture {
     void paymentAndStartTakeOneEntryEach() throws Exception {
         openActiveGateway("a").close();
         payKeys(openActiveGateway("a"), 0, 1);
-        assertThat(cluster.getLedger().getEntries()).extracting(Entry::kind).containsExactly(EntryKind.OPEN_SESSION, EntryKind.OPEN_SESSION, EntryKind.INSTRUCTION);
+        assertThat(cluster.getLedger().getEntries())
+                .extracting(Entry::kind)
+                .containsExactly(EntryKind.OPEN_SESSION, EntryKind.OPEN_SESSION, EntryKind.INSTRUCTION);
     }
 
     @Test
@@ -81,7 +83,8 @@ class DurableGatewayTest extends GatewayFixture {
         setBehavior(Behavior.HONEST);
         assertThat(waitForOutcome(second.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
         assertConflict(second.submit("k0", createPayload(1)));
-        assertThat(waitForOutcome(second.submit("k1", createPayload(1))).status()).isEqualTo(Outcome.Status.CANCELLED);
+        assertThat(waitForOutcome(second.submit("k1", createPayload(1))).status())
+                .isEqualTo(Outcome.Status.CANCELLED);
         assertOrderedOnce(1);
     }
 
@@ -132,7 +135,8 @@ class DurableGatewayTest extends GatewayFixture {
             DurableGateway gateway = openActiveGateway("a");
             assertThat(waitForOutcome(gateway.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
             assertThat(List.of(gateway.find("k1"), gateway.submit("new" + startIndex, createPayload(2))))
-                    .allSatisfy(reply -> assertThat(waitForOutcome(reply)).isEqualTo(new Outcome(Outcome.Status.REVOKED, revocation)));
+                    .allSatisfy(reply -> assertThat(waitForOutcome(reply))
+                            .isEqualTo(new Outcome(Outcome.Status.REVOKED, revocation)));
             gateway.close();
         }
     }

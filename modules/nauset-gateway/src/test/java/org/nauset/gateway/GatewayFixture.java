@@ -113,7 +113,12 @@ abstract class GatewayFixture {
 
     DurableGateway openGateway(JournalSettings journal, Credentials credentials) {
         DurableGateway gateway = new DurableGateway(
-                cluster.getContext(), credentials, journal, () -> openClusterPort(credentials), journalTimeout, startTimeout);
+                cluster.getContext(),
+                credentials,
+                journal,
+                () -> openClusterPort(credentials),
+                journalTimeout,
+                startTimeout);
         gateways.add(gateway);
         return gateway;
     }
@@ -169,14 +174,22 @@ abstract class GatewayFixture {
         Digest otherId = cluster.getGatewayCredentials(1).getClientId();
         long sequence = cluster.getLedger().getEntries().size();
         cluster.getLedger().isAtGapLimit = false;
-        cluster.getLedger().queueEnvelope(Envelope.createUnsigned(EntryKind.CANCELLATION, false, otherId, sequence, List.of(Bytes.EMPTY)));
-        waitUntil(() -> cluster.getLedger().getEntries().stream().anyMatch(entry -> entry.clientId().equals(otherId) && entry.sequence() == sequence));
+        cluster.getLedger()
+                .queueEnvelope(Envelope.createUnsigned(
+                        EntryKind.CANCELLATION, false, otherId, sequence, List.of(Bytes.EMPTY)));
+        waitUntil(() -> cluster.getLedger().getEntries().stream()
+                .anyMatch(entry -> entry.clientId().equals(otherId) && entry.sequence() == sequence));
         assertThat(listOrderedPayloads())
-                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, payloadCount).mapToObj(GatewayFixture::createPayload).toList());
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, payloadCount)
+                        .mapToObj(GatewayFixture::createPayload)
+                        .toList());
     }
 
     List<Bytes> listOrderedPayloads() {
-        return cluster.getLedger().getEntries().stream().filter(entry -> entry.kind() == EntryKind.INSTRUCTION).map(Entry::payload).toList();
+        return cluster.getLedger().getEntries().stream()
+                .filter(entry -> entry.kind() == EntryKind.INSTRUCTION)
+                .map(Entry::payload)
+                .toList();
     }
 
     void endCensorship(DurableGateway censored) {
@@ -233,7 +246,8 @@ abstract class GatewayFixture {
 
     static void assertUnknownOutcome(DurableGateway gateway, int index) {
         String key = "k" + index;
-        for (CompletableFuture<DurableSubmission> reply : List.of(gateway.find(key), gateway.cancel(key), gateway.submit(key, createPayload(index)))) {
+        for (CompletableFuture<DurableSubmission> reply :
+                List.of(gateway.find(key), gateway.cancel(key), gateway.submit(key, createPayload(index)))) {
             assertRefused(reply, ErrorCode.PRUNED);
             assertThatThrownBy(() -> waitForResult(reply)).hasMessageContaining("key_digest=");
         }
@@ -245,7 +259,9 @@ abstract class GatewayFixture {
 
     static void assertRefused(CompletableFuture<?> reply, ErrorCode expectedCode) {
         assertThatThrownBy(() -> waitForResult(reply))
-                .isInstanceOfSatisfying(ClientException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(expectedCode));
     }
 
     static Bytes createPayload(long index) {
@@ -253,7 +269,8 @@ abstract class GatewayFixture {
     }
 
     static DurableSubmission submitUntilAccepted(DurableGateway gateway, int index) {
-        waitUntil(() -> waitForResult(gateway.submit("k" + index, createPayload(index)).handle((submission, failure) -> failure == null)));
+        waitUntil(() -> waitForResult(
+                gateway.submit("k" + index, createPayload(index)).handle((submission, failure) -> failure == null)));
         return waitForResult(gateway.find("k" + index));
     }
 
@@ -275,7 +292,8 @@ abstract class GatewayFixture {
     private List<Envelope> listSessionAttempts() {
         Set<SessionId> sessionIds = new HashSet<>();
         return receivedEnvelopes.stream()
-                .filter(envelope -> envelope.getKind() == EntryKind.OPEN_SESSION && sessionIds.add(envelope.decodeOpenedSessionId()))
+                .filter(envelope -> envelope.getKind() == EntryKind.OPEN_SESSION
+                        && sessionIds.add(envelope.decodeOpenedSessionId()))
                 .toList();
     }
 
@@ -286,16 +304,30 @@ abstract class GatewayFixture {
                 return CompletableFuture.completedFuture(limitConfirmation.getAsBoolean());
             }
             Object result = DatabaseFaults.invokeMethod(port, method, arguments);
-            return result instanceof Committee committee && maxPayloadBytes > 0
-                    ? applyPayloadLimit(committee) : result;
+            return result instanceof Committee committee && maxPayloadBytes > 0 ? applyPayloadLimit(committee) : result;
         });
     }
 
     private Committee applyPayloadLimit(Committee committee) {
         ProtocolParameters base = committee.parameters();
-        ProtocolParameters parameters = new ProtocolParameters(maxPayloadBytes, base.maxEnvelopeBytes(), base.maxUnitBytes(), base.maxUnitEnvelopes(),
-                base.maxUnitInstructions(), base.fixedVotes(), base.priorityTierSize(), base.gcDepth(), base.sequenceWindow(), base.snapshotInterval(),
-                base.maxGatewaysPerMember(), base.maxReadersPerMember());
-        return new Committee(committee.epoch(), committee.protocolVersion(), parameters, committee.members(), committee.nextMemberIndex());
+        ProtocolParameters parameters = new ProtocolParameters(
+                maxPayloadBytes,
+                base.maxEnvelopeBytes(),
+                base.maxUnitBytes(),
+                base.maxUnitEnvelopes(),
+                base.maxUnitInstructions(),
+                base.fixedVotes(),
+                base.priorityTierSize(),
+                base.gcDepth(),
+                base.sequenceWindow(),
+                base.snapshotInterval(),
+                base.maxGatewaysPerMember(),
+                base.maxReadersPerMember());
+        return new Committee(
+                committee.epoch(),
+                committee.protocolVersion(),
+                parameters,
+                committee.members(),
+                committee.nextMemberIndex());
     }
 }

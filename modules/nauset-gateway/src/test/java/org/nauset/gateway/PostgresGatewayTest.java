@@ -33,12 +33,18 @@ class PostgresGatewayTest extends GatewayFixture {
         first.close();
         // A wait for a row lock then shows in the status.
         ((PostgresDatabases) databases).setDefault("a", "lock_timeout = '1s'");
-        try (Database holder = databases.getConnector("a")
-                .openDatabase(new JournalIdentity(Digest.ZERO, cluster.getGatewayCredentials(0).getClientId(), Bytes.EMPTY))) {
+        try (Database holder = databases
+                .getConnector("a")
+                .openDatabase(new JournalIdentity(
+                        Digest.ZERO, cluster.getGatewayCredentials(0).getClientId(), Bytes.EMPTY))) {
             assertThat(holder.tryLock(false)).isTrue();
             String processId = PostgresDatabases.queryValue(holder, "SELECT pg_backend_pid()");
             holder.getConnection().setAutoCommit(false);
-            PostgresDatabases.queryValue(holder, hasRowLock ? "UPDATE nauset_gateway SET generation = 0 RETURNING id" : "SELECT id FROM nauset_gateway");
+            PostgresDatabases.queryValue(
+                    holder,
+                    hasRowLock
+                            ? "UPDATE nauset_gateway SET generation = 0 RETURNING id"
+                            : "SELECT id FROM nauset_gateway");
             startTimeout = Duration.ZERO;
             DurableGateway standby;
             PostgresServer.runShell("kill -STOP " + processId);
@@ -87,6 +93,4 @@ class PostgresGatewayTest extends GatewayFixture {
         payKeys(former, 0, 3);
         assertOrderedOnce(3);
     }
-
 }
-

@@ -57,7 +57,8 @@ class PrunedReceiptsTest extends GatewayFixture {
 
     @ParameterizedTest
     @CsvSource({"a, 1, false", "a, 1, true", "a, 3, false", "stale, 1, false"})
-    void journalThatWasKilledDuringItsStartsKeepsItsKeysAfterPruning(String journalName, int startCount, boolean isAtGapLimit) throws Exception {
+    void journalThatWasKilledDuringItsStartsKeepsItsKeysAfterPruning(
+            String journalName, int startCount, boolean isAtGapLimit) throws Exception {
         cluster.getLedger().isAtGapLimit = isAtGapLimit;
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, 1);
@@ -180,7 +181,8 @@ class PrunedReceiptsTest extends GatewayFixture {
 
         DurableGateway third = openActiveGateway("a");
         assertThat(waitForOutcome(third.find("k0")).status()).isEqualTo(Outcome.Status.FINAL);
-        assertThat(waitForOutcome(third.submit("k1", createPayload(1))).status()).isEqualTo(Outcome.Status.REVOKED);
+        assertThat(waitForOutcome(third.submit("k1", createPayload(1))).status())
+                .isEqualTo(Outcome.Status.REVOKED);
     }
 
     @ParameterizedTest
@@ -202,7 +204,8 @@ class PrunedReceiptsTest extends GatewayFixture {
         setBehavior(Behavior.HONEST);
 
         // The further entry opens the next session.
-        waitUntil(() -> gateway.waitForTermination().isDone() || cluster.getLedger().getEntries().size() > entryCount + 1);
+        waitUntil(() -> gateway.waitForTermination().isDone()
+                || cluster.getLedger().getEntries().size() > entryCount + 1);
         assertThat(gateway.waitForTermination()).isNotDone();
         waitForResult(submitUntilAccepted(gateway, 2).outcome());
         payKeys(gateway, 0, 1);

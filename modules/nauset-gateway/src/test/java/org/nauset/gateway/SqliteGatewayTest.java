@@ -51,7 +51,10 @@ class SqliteGatewayTest extends GatewayFixture {
     void payloadWithinALimitThatTheConfirmationRevealsIsNotMalformed() throws Exception {
         maxPayloadBytes = 100;
         DurableGateway gateway = openActiveGateway("a");
-        limitConfirmation = () -> { maxPayloadBytes = 200; return true; };
+        limitConfirmation = () -> {
+            maxPayloadBytes = 200;
+            return true;
+        };
         Bytes payload = Bytes.wrap(new byte[200]);
 
         assertRefused(gateway.submit("k", payload), ErrorCode.UNAVAILABLE);
@@ -64,7 +67,8 @@ class SqliteGatewayTest extends GatewayFixture {
         openActiveGateway("a");
         assertThatThrownBy(() -> openActiveGateway("a")).hasMessageContaining("another gateway is using");
 
-        Path program = Files.writeString(((SqliteDatabases) databases).directory().resolve("Probe.java"), """
+        Path program =
+                Files.writeString(((SqliteDatabases) databases).directory().resolve("Probe.java"), """
                 import java.nio.file.*;
                 class Probe {
                     public static void main(String[] arguments) throws Exception {
@@ -76,7 +80,10 @@ class SqliteGatewayTest extends GatewayFixture {
         Process probe = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         program.toString(),
-                        ((SqliteDatabases) databases).directory().resolve("a.lock").toString())
+                        ((SqliteDatabases) databases)
+                                .directory()
+                                .resolve("a.lock")
+                                .toString())
                 .start();
         assertThat(probe.getInputStream()).hasContent("held");
     }

@@ -51,7 +51,8 @@ class StaleJournalTest extends GatewayFixture {
 
     @ParameterizedTest
     @CsvSource({"snapshot, 0, 0", "snapshot, 1, 3", "snapshot, 8, 16", "empty, 0, 0", "empty, 1, 1"})
-    void withheldInstructionsOfLostRowsPayNothing(String journalName, int earlierKeyCount, int finalCount) throws Exception {
+    void withheldInstructionsOfLostRowsPayNothing(String journalName, int earlierKeyCount, int finalCount)
+            throws Exception {
         DurableGateway first = openActiveGateway("a");
         payAndCommitKeys(first, earlierKeyCount);
         databases.executeBackup("a", "snapshot");
@@ -94,9 +95,11 @@ class StaleJournalTest extends GatewayFixture {
     void journalsThatStartTogetherPayOnce() throws Exception {
         List<DurableGateway> instances = List.of(openRecoveringGateway("a"), openRecoveringGateway("b"));
         setBehavior(Behavior.HONEST);
-        waitUntil(() -> instances.stream().anyMatch(instance -> instance.waitForTermination().isDone()));
+        waitUntil(() -> instances.stream()
+                .anyMatch(instance -> instance.waitForTermination().isDone()));
 
-        DurableGateway survivor = instances.get(instances.get(0).waitForTermination().isDone() ? 1 : 0);
+        DurableGateway survivor =
+                instances.get(instances.get(0).waitForTermination().isDone() ? 1 : 0);
         waitForPhase(survivor, Phase.ACTIVE);
         payKeys(survivor, 0, 1);
         survivor.close();
@@ -162,7 +165,11 @@ class StaleJournalTest extends GatewayFixture {
         submitKeys(gateway, 0, 1);
         DurableSubmission cancelled = waitForResult(gateway.cancel("k0"));
         cluster.orderEnvelope(Envelope.createUnsigned(
-                EntryKind.CANCELLATION, false, cluster.getGatewayCredentials(0).getClientId(), cancelled.sequence(), List.of(Bytes.EMPTY)));
+                EntryKind.CANCELLATION,
+                false,
+                cluster.getGatewayCredentials(0).getClientId(),
+                cancelled.sequence(),
+                List.of(Bytes.EMPTY)));
 
         assertRefused(cancelled.outcome(), ErrorCode.UNAVAILABLE);
     }
@@ -174,7 +181,8 @@ class StaleJournalTest extends GatewayFixture {
         DurableGateway first = openActiveGateway("a");
         databases.executeBackup("a", "replica");
         setBehavior(Behavior.CENSOR);
-        long sequence = waitForResult(first.submit("first", EQUAL_PAYLOAD, deadline)).sequence();
+        long sequence =
+                waitForResult(first.submit("first", EQUAL_PAYLOAD, deadline)).sequence();
         endCensorship(first);
         DurableGateway second = openActiveGateway("replica");
         Outcome other = waitForOutcome(second.submit("second", EQUAL_PAYLOAD, deadline));
@@ -187,12 +195,13 @@ class StaleJournalTest extends GatewayFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "DELETE FROM nauset_key_outcomes",
-        "UPDATE nauset_key_outcomes SET content = substr(content, 2)",
-        "BEGIN; DELETE FROM nauset_key_outcomes; DELETE FROM nauset_gateway; INSERT INTO nauset_gateway SELECT * FROM earlier; COMMIT",
-        "BEGIN; DELETE FROM nauset_key_outcomes; DELETE FROM nauset_gateway; INSERT INTO nauset_gateway SELECT * FROM later; COMMIT"
-    })
+    @ValueSource(
+            strings = {
+                "DELETE FROM nauset_key_outcomes",
+                "UPDATE nauset_key_outcomes SET content = substr(content, 2)",
+                "BEGIN; DELETE FROM nauset_key_outcomes; DELETE FROM nauset_gateway; INSERT INTO nauset_gateway SELECT * FROM earlier; COMMIT",
+                "BEGIN; DELETE FROM nauset_key_outcomes; DELETE FROM nauset_gateway; INSERT INTO nauset_gateway SELECT * FROM later; COMMIT"
+            })
     void restoreOrDamageUnderARunningInstanceRepeatsNoPayment(String sql) throws Exception {
         DurableGateway gateway = openActiveGateway("a");
         databases.executeSql("a", "CREATE TABLE earlier AS SELECT * FROM nauset_gateway");
@@ -305,8 +314,8 @@ class StaleJournalTest extends GatewayFixture {
         databases.copyJournal("whole", "partial");
         databases.executeSql("partial", "DELETE FROM nauset_key_outcomes; DROP INDEX nauset_key_outcomes_by_time");
         AtomicReference<JournalSettings> current = new AtomicReference<>(getJournal("whole"));
-        JournalSettings restored =
-                new JournalSettings(id -> current.get().connector.openDatabase(id), JournalSettings.DEFAULT_KEY_RETENTION);
+        JournalSettings restored = new JournalSettings(
+                id -> current.get().connector.openDatabase(id), JournalSettings.DEFAULT_KEY_RETENTION);
         DurableGateway gateway = openGateway(addFaults(restored));
         waitForPhase(gateway, Phase.ACTIVE);
 
@@ -322,5 +331,4 @@ class StaleJournalTest extends GatewayFixture {
         payKeys(gateway, 0, 4);
         assertOrderedOnce(4);
     }
-
 }

@@ -37,7 +37,8 @@ class UpgradeTest extends GatewayFixture {
             history.add(earlier.submit(34, createPayload(4), Instant.ofEpochSecond(1)));
             history.forEach(FakeCluster::waitForOutcome);
         }
-        databases.executeSql("a", Files.readString(product.getFixtureDirectory(1).resolve("journal.sql")));
+        databases.executeSql(
+                "a", Files.readString(product.getFixtureDirectory(1).resolve("journal.sql")));
     }
 
     @Test
@@ -47,7 +48,9 @@ class UpgradeTest extends GatewayFixture {
         assertThat(gateway.getStatus().detail()).contains("protocol_version=4");
         assertRefused(gateway.submit("k5", createPayload(5)), ErrorCode.UNAVAILABLE);
         // The insert fails unless the row has the dump's values.
-        databases.executeSql("a", "CREATE TABLE probe (value BIGINT CHECK (value = 1)); INSERT INTO probe SELECT generation + format_version FROM nauset_gateway");
+        databases.executeSql(
+                "a",
+                "CREATE TABLE probe (value BIGINT CHECK (value = 1)); INSERT INTO probe SELECT generation + format_version FROM nauset_gateway");
 
         cluster.activateSessionVersion();
         waitForPhase(gateway, Phase.ACTIVE);
@@ -72,9 +75,12 @@ class UpgradeTest extends GatewayFixture {
             List<DurableSubmission> known = submitKeys(gateway, 0, 5);
             assertThat(known).extracting(DurableSubmission::sequence).containsExactly(0L, 33L, 35L, 36L, 34L);
             assertThat(known)
-                    .extracting(submission -> waitForResult(submission.outcome()).status().name())
+                    .extracting(submission ->
+                            waitForResult(submission.outcome()).status().name())
                     .containsExactly("FINAL", "FINAL", "FINAL", "CANCELLED", "EXPIRED");
-            known.forEach(submission -> cluster.getContext().getVerifier().verifyReceipt(waitForResult(submission.outcome()).receipt()));
+            known.forEach(submission -> cluster.getContext()
+                    .getVerifier()
+                    .verifyReceipt(waitForResult(submission.outcome()).receipt()));
             assertRefused(gateway.find("k5"), ErrorCode.NOT_FOUND);
             gateway.close();
         }

@@ -54,7 +54,9 @@ final class JournalLoader {
         if (tables == null || !tables.hasRecordedReceipts(header) || !tables.hasPendingRows(header)) {
             store.checkGeneration();
             if (checker.getDamage() == null) {
-                LOGGER.warn("Repairing the damaged journal: {}", Objects.requireNonNullElse(damage, "its rows differ from their committed totals"));
+                LOGGER.warn(
+                        "Repairing the damaged journal: {}",
+                        Objects.requireNonNullElse(damage, "its rows differ from their committed totals"));
             }
             // An additional pending row may be one whose outcome has outlived its retention.
             isPendingSetKnown = new CachedTable(store, checker, Table.PENDING)

@@ -78,7 +78,8 @@ public final class SqlRowStore implements RowStore {
             String message = String.valueOf(Objects.requireNonNullElse(exception.getNextException(), exception)
                     .getMessage());
             throw database.isCorruption(exception)
-                    ? checker.recordDamage(message + "; if that persists, restore a backup or begin with an empty journal")
+                    ? checker.recordDamage(
+                            message + "; if that persists, restore a backup or begin with an empty journal")
                     : new JournalException(message, exception);
         }
     }

@@ -43,11 +43,11 @@ class Cluster:
         validator.process.terminate()
         self.wait_for_exit(validator, 128 + signal.SIGTERM)
 
-    def restart_validator(self, index: int, release: str, delete_data: bool = False) -> None:
-        print(f"restarting validator_index={index} release={release} delete_data={delete_data}", flush=True)
+    def restart_validator(self, index: int, release: str, *deleted_directories: str) -> None:
+        print(f"restarting validator_index={index} release={release} deleted_directories={deleted_directories}", flush=True)
         self.stop_validator(index)
-        if delete_data:
-            shutil.rmtree(f"validators/{index}/data")
+        for directory in deleted_directories:
+            shutil.rmtree(f"validators/{index}/{directory}")
         self.wait_for_receipts()
         self.start_validator(index, release)
         self.wait_until_ready(index)
@@ -163,17 +163,22 @@ class Cluster:
         result = json.loads(run_nauset(release, "receipt verify --genesis genesis.json -", text))
         check_equal(f"{release} verified_count", result["verified_count"], len(receipts))
 
-    def check_validators(self, releases: list[str], audited_indexes: Iterable[int]) -> None:
-        """Every validator runs the current release and agrees with the others. The audited ones hold every block."""
+    def check_validators(self, releases: list[str]) -> None:
+        """Every validator runs the current release and agrees with the others."""
         version = run_nauset(CURRENT, "--version").split()[1]
         for release in releases:
             run_nauset(release, "audit compare --config reader.toml")
             for status in map(json.loads, run_nauset(release, "status --config reader.toml").splitlines()):
                 check_equal("muted_validators", status["muted_validators"], [])
                 check_equal("software_version", status["software_version"], version)
-        for index in audited_indexes:
-            summary = run_nauset(CURRENT, f"audit verify --genesis genesis.json validators/{index}/data").splitlines()[-1]
-            check_equal(f"first_height of validator_index={index}", json.loads(summary)["first_height"], 1)
+
+    def audit_validators(self) -> None:
+        """Stops them. Each must hold its whole chain, and have logged no error."""
+        for index in list(self.validators):
+            self.stop_validator(index)
+        for directory in Path().glob("validators/?/data"):
+            summary = run_nauset(CURRENT, f"audit verify --genesis genesis.json {directory}").splitlines()[-1]
+            check_equal(f"first_height of directory={directory}", json.loads(summary)["first_height"], 1)
         for log_file in Path().glob("validator-*.log"):
             errors = [line for line in log_file.read_text().splitlines() if " ERROR " in line or "malformed" in line]
             check_equal(f"{log_file} errors", errors, [])

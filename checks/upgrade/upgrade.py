@@ -135,27 +135,30 @@ def start_database(cluster: Cluster) -> str:
     return f"jdbc:postgresql://127.0.0.1:{port}/postgres?user=nauset"
 
 
-def upgrade_validators(cluster: Cluster) -> None:
+def start_clients(cluster: Cluster) -> None:
     # Each release's gateways start at an early and at a late validator of the upgrade.
     for index, release in enumerate([PREVIOUS, CURRENT, PREVIOUS, CURRENT]):
         cluster.start_gateway(index, release)
     cluster.start_reader(PREVIOUS)
     cluster.start_reader(CURRENT)
     cluster.wait_for_receipts()
+
+
+def upgrade_validators_with_failures(cluster: Cluster) -> None:
     cluster.restart_validator(0, CURRENT)
     # Each release recovers a lost disk while only the other release can serve its snapshot and blocks.
-    cluster.restart_validator(0, CURRENT, delete_data=True)
+    cluster.restart_validator(0, CURRENT, "data")
     cluster.restart_validator(1, CURRENT)
     # Before the activation, a validator can return to the previous release with its data.
     cluster.restart_validator(1, PREVIOUS)
     cluster.restart_validator(1, CURRENT)
     cluster.restart_validator(2, CURRENT)
-    cluster.restart_validator(3, PREVIOUS, delete_data=True)
+    cluster.restart_validator(3, PREVIOUS, "data")
     proposal = "reconfigure propose --config members/0/member.toml --output unused --protocol-version 4"
     cluster.run_command(proposal, "validators of [member-3] lack")
     cluster.restart_validator(3, CURRENT)
     cluster.wait_for_receipts()
-    cluster.check_validators([PREVIOUS, CURRENT], [REMOVED_INDEX])
+    cluster.check_validators([PREVIOUS, CURRENT])
 
 
 def upgrade_clients(cluster: Cluster) -> None:
@@ -188,7 +191,7 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
         gateway.wait_for_receipts()
 
     start_seconds = time.monotonic()
-    check_contains("approval", cluster.approve_change("--protocol-version 4"), "clients of [member-0, member-1] lack")
+    check_contains("approval", cluster.approve_change("--protocol-version 4"), "Warning: clients of [member-0, member-1")
     cluster.wait_for_epoch()
     for gateway in restarted_gateways:
         gateway.stop_instance(gateway.previous_instance)
@@ -232,7 +235,7 @@ def reconfigure_cluster(cluster: Cluster) -> None:
 
     for share_file in Path(directory, "keys").glob("*-share.key"):
         share_file.unlink()
-    cluster.restart_validator(REPLACED_INDEX, CURRENT, delete_data=True)
+    cluster.restart_validator(REPLACED_INDEX, CURRENT, "data")
     # Meanwhile a quorum needs both the added validator and the new key.
     cluster.restart_validator(1, CURRENT)
 
@@ -257,17 +260,24 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
     run_earlier_releases(cluster, earlier_releases)
     sqlite = HttpGateway(cluster, "sqlite", 0)
     postgresql = HttpGateway(cluster, "postgresql", 1, f"--journal-url {start_database(cluster)}")
-    upgrade_validators(cluster)
-    upgrade_clients(cluster)
+    start_clients(cluster)
     if earlier_releases == [PREVIOUS]:
+        upgrade_validators_with_failures(cluster)
+        upgrade_clients(cluster)
         activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[postgresql])
+        reconfigure_cluster(cluster)
     else:
+        for index in range(VALIDATOR_COUNT):
+            cluster.restart_validator(index, CURRENT)
+        upgrade_clients(cluster)
         activate_version(cluster, restarted_gateways=[sqlite, postgresql], standby_gateways=[])
-    reconfigure_cluster(cluster)
+        # Without its epoch proofs too, a validator starts in epoch 0.
+        cluster.restart_validator(1, CURRENT, "data", "keys/epochs")
     cluster.finish_clients()
-    revoked_members = {entry["member"] for entry in cluster.check_order() if entry["kind"] == "revocation"}
-    check_equal("revoked_members", revoked_members, {REMOVED_INDEX})
-    cluster.check_validators([CURRENT], cluster.validators)
+    revoked_members = [entry["member"] for entry in cluster.check_order() if entry["kind"] == "revocation"]
+    check_equal("revoked_members", revoked_members, [] if REMOVED_INDEX in cluster.validators else [REMOVED_INDEX])
+    cluster.check_validators([CURRENT])
+    cluster.audit_validators()
 
 
 def run_command() -> None:

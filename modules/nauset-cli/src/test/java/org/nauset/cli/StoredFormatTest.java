@@ -178,7 +178,7 @@ class StoredFormatTest {
                                 cluster.getSigningContext(),
                                 cluster.getValidatorKeys().get(unit.getHeader().creator())))
                 .flatMap(unit ->
-                        UnitPayload.parseEnvelopes(unit.payload(), genesis.parameters(), ProtocolRules.NEWEST_VERSION))
+                        UnitPayload.parseEnvelopes(unit.payload(), genesis.parameters(), genesis.protocolVersion()))
                 .isNotEmpty();
         assertThat(units.stream()
                         .filter(unit -> unit.getHeader().creator() == 0)

@@ -34,12 +34,13 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
-import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.ManualExecutors;
 import org.nauset.storage.StoreSettings;
@@ -205,6 +206,7 @@ class StoredFormatTest {
         for (String line : Files.readAllLines(FIXTURE_DIRECTORY.resolve("entries.jsonl"))) {
             JsonNode fields = mapper.readTree(line);
             entries.add(new Entry(
+                    WireFormat.V1,
                     fields.get("position").asLong(),
                     EntryKind.valueOf(fields.get("kind").asText().toUpperCase(Locale.ROOT)),
                     fields.get("member").asInt(),
@@ -212,7 +214,8 @@ class StoredFormatTest {
                     fields.get("ordinal").asLong(),
                     fields.get("sequence").asLong(),
                     Bytes.wrap(Base64.getDecoder()
-                            .decode(fields.get("payload_base64").asText()))));
+                            .decode(fields.get("payload_base64").asText())),
+                    Attributes.NONE));
         }
         return entries;
     }

@@ -38,15 +38,21 @@ class ByzantineEnvelopeTest {
     void malformedEnvelopesAreSkippedAlikeLiveAndOnReplay() {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
         Bytes valid = cluster.signInstructions(9, "valid only unaltered").getEncoded();
-        Bytes payload = encodeFrames(List.of(
+        Bytes payload = ByzantinePeer.encodePayload(
                 Bytes.EMPTY,
-                cluster.signInstructions(0, "a", "b").getEncoded(),
-                valid.slice(0, valid.getLength() - 1),
-                new ByteWriter().writeFixedBytes(valid).writeUnsignedByte(0).toBytes(),
-                replaceByte(valid, 0, 4),
-                replaceByte(valid, 1, 2),
-                cluster.signInstructions(10, "x".repeat(1025)).getEncoded(),
-                cluster.signInstructions(2, "c").getEncoded()));
+                List.of(
+                        Bytes.EMPTY,
+                        cluster.signInstructions(0, "a", "b").getEncoded(),
+                        valid.slice(0, valid.getLength() - 1),
+                        new ByteWriter()
+                                .writeFixedBytes(valid)
+                                .writeUnsignedByte(0)
+                                .toBytes(),
+                        replaceByte(valid, 0, 4),
+                        replaceByte(valid, 1, 7),
+                        replaceByte(valid, 2, 2),
+                        cluster.signInstructions(10, "x".repeat(1025)).getEncoded(),
+                        cluster.signInstructions(2, "c").getEncoded()));
         long round = cluster.pauseRounds();
         UnitMessage unit = cluster.getByzantinePeer(3).signUnit(round, payload);
         linkUnit(cluster, unit);
@@ -285,12 +291,6 @@ class ByzantineEnvelopeTest {
                 cluster.getGateway().computeId(),
                 0,
                 List.of(ScriptedCluster.encodeText("forged")));
-    }
-
-    private static Bytes encodeFrames(List<Bytes> frames) {
-        ByteWriter writer = new ByteWriter();
-        frames.forEach(writer::writeBytes);
-        return writer.toBytes();
     }
 
     private static Bytes replaceByte(Bytes original, int offset, int value) {

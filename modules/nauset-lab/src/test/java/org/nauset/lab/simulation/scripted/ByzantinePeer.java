@@ -13,9 +13,11 @@ import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.lab.simulation.network.NetworkEndpoint;
+import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
@@ -35,6 +37,14 @@ final class ByzantinePeer implements NetworkEndpoint {
         this.cluster = cluster;
         this.index = index;
         network = cluster.simulation.getNetwork().createPort(index);
+    }
+
+    /** A unit's payload whose control record and frames may be malformed. */
+    static Bytes encodePayload(Bytes record, List<Bytes> frames) {
+        ByteWriter writer =
+                WireFormat.V4.writePrefix(new ByteWriter()).writeLong(0).writeBytes(record);
+        frames.forEach(writer::writeBytes);
+        return writer.toBytes();
     }
 
     void setResponder(BiConsumer<Integer, PeerMessage> responder) {

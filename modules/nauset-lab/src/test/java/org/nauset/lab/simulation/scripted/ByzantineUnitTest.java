@@ -18,7 +18,6 @@ import org.nauset.lab.scenario.FaultAction;
 import org.nauset.lab.simulation.crypto.SignatureSuite;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
-import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
@@ -29,8 +28,7 @@ class ByzantineUnitTest {
     void unitsWithInventedParentsLeaveMemoryAndRequestsAtAPlateau() {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
         ByzantinePeer peer = cluster.getByzantinePeer(3);
-        Bytes payload =
-                new ByteWriter().writeBytes(Bytes.wrap(new byte[256 << 10])).toBytes();
+        Bytes payload = ByzantinePeer.encodePayload(Bytes.EMPTY, List.of(Bytes.wrap(new byte[256 << 10])));
         for (int exponent = 10; exponent < 62; exponent++) {
             peer.network.send(0, peer.signUnitWithInventedParents(1L << exponent, payload));
         }

@@ -2,6 +2,7 @@ package org.nauset.lab.simulation.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -144,13 +145,16 @@ class CrashFailureTest {
     }
 
     @Test
-    void flippedByteInASyncedRecordIsDetectedAndRepairedFromPeers() {
+    void flippedByteInASyncedRecordIsDetectedAndRepairedFromPeers() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
         cluster.runLoad(0, 100, ALL_INDEXES);
         List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(10);
         cluster.stopValidator(0);
-        // Each flip lands in a random file, and a flip in an index file alone would need no recovery.
+        // Only a flip in a unit needs a recovery, and the flips in random files may all miss those.
         IntStream.range(0, 10).forEach(_ -> cluster.getValidator(0).getDisk().flipByte());
+        for (int tenth = 1; tenth < 10; tenth++) {
+            cluster.getValidator(0).getDisk().flipSegmentByte(tenth / 10.0);
+        }
 
         cluster.getValidator(0).endOutage();
 

@@ -32,7 +32,6 @@ import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ReadyRecord;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
-import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitPayload;
@@ -563,7 +562,7 @@ class EpochFailureTest {
     }
 
     private void orderRecordFrame(Bytes frame) {
-        UnitMessage unit = sendByzantineUnit(new ByteWriter().writeBytes(frame).toBytes());
+        UnitMessage unit = sendByzantineUnit(ByzantinePeer.encodePayload(frame, List.of()));
         assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(10), unit))
                 .isPositive();
     }

@@ -38,3 +38,5 @@ The first was a bug. A validator held units whose parents were missing, so it wa
 
 Version 4 changed the cluster ID again, and two more limits turned out to be fitted to one beacon. `BacklogFetchTest` sampled a lag once and allowed 4 rounds; over 8 seeds it oscillates between 0 and 6 in version 3, and
 0 and 7 in version 4. `FloodPacingTest` allowed 6 uncertified rounds; the maxima of 8 seeds were 9, 7 and six times 6. Both now apply the old limit to the median of five seeds, including the old one, and a wider limit to the worst.
+
+Installing a ceremony of 0.3.0 with this release wrote a genesis of format 1 with the new field, which 0.3.0 then refused. Format 1 is now written without it.

@@ -19,8 +19,6 @@ import org.nauset.protocol.version.ProtocolRules;
  */
 public record Committee(
         int epoch, int protocolVersion, ProtocolParameters parameters, List<Member> members, int nextMemberIndex) {
-    public static final int EXPIRY_PROTOCOL_VERSION = ProtocolRules.DEADLINE_VERSION;
-    public static final int TAG_PROTOCOL_VERSION = ProtocolRules.TAG_VERSION;
 
     public Committee {
         members = List.copyOf(members);

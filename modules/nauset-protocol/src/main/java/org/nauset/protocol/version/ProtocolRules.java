@@ -47,11 +47,6 @@ public record ProtocolRules(int version) {
         return version >= TAG_VERSION;
     }
 
-    /** Every validator can prove to a gateway that its history is recent. */
-    public boolean provesRecentHistory() {
-        return version >= TAG_VERSION;
-    }
-
     /** Envelopes, entries and block headers have the format byte 0x84, and earlier envelope formats are skipped. */
     public boolean hasAttributes() {
         return version >= SESSION_VERSION;

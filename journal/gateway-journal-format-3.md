@@ -60,3 +60,14 @@ One run each, on three cores of a machine with a load average of about 50, so th
 The verified height is the key of an advisory lock, like the heartbeat, so an idle instance writes nothing. A holder without that lock is of an earlier
 release, and is replaced at once; the new instance asks only after it has verified the activation. Unless the URL names a schema, the instance uses the
 one that holds its gateway's journal, so `search_path` only places a new journal.
+
+## Errors in the first migration
+
+An independent tester (a model) found the first three by reading. `OldJournalTest` and `EarlierEntriesTest` have each case.
+
+| Error | Fix |
+|---|---|
+| The orphan that decides a converted pending row could expire before a session removed the row, which was then paid again | Nothing expires in that interval |
+| An old outcome hid the later entry of a key that was used again after its retention | The later one counts, if it names the key |
+| A damaged `next_ordinal` could skip the receipt of a pending row | It must fit `next_sequence` and the open numbers |
+| Another journal's untagged fence passed for a requested cancellation, although that journal then paid the key | Beside an unattributed entry, such a key gets 410 |

@@ -100,7 +100,10 @@ final class InstructionResource {
                 new InstructionBody(
                         key,
                         outcome == null ? "pending" : outcome.status().name().toLowerCase(Locale.ROOT),
-                        submission.sequence(),
+                        // A new session may have renumbered the key during the wait.
+                        outcome == null || outcome.status() == Outcome.Status.REVOKED
+                                ? submission.sequence()
+                                : outcome.receipt().leaf().sequence(),
                         submission.deadline() == null
                                 ? null
                                 : submission.deadline().toString(),

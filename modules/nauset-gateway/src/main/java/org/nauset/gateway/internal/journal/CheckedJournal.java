@@ -83,6 +83,10 @@ final class CheckedJournal implements HeldJournal {
 
     @Override
     public void removeExpiredOutcomes(long endMillis, int maxCount) throws JournalException {
+        if (state.sessionNumber() == 0 && pendingRows.getTotals().rowCount() > 0) {
+            // Until a session starts, an orphan may be all that keeps a converted pending row from being signed again.
+            return;
+        }
         outcomes.removeExpiredRows(endMillis, maxCount);
         earlierEntries.removeExpiredOutcomes(endMillis, maxCount);
     }

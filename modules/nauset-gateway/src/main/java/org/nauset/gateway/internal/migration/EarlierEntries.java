@@ -78,21 +78,30 @@ public final class EarlierEntries implements EarlierRecords {
         } else {
             orphans.addReceipt(receipt, tagDigests, Math.max(nowMillis, blockMillis));
         }
-        return unattributedEntries.recordReceipt(receipt, isForeign, !tagDigests.isEmpty())
+        boolean isUnattributed = unattributedEntries.recordReceipt(receipt, isForeign, !tagDigests.isEmpty());
+        state.hasUnattributedEntry |= isUnattributed;
+        return isUnattributed
                 ? OptionalLong.of(Math.max(blockMillis, Math.min(nowMillis, blockMillis + MAX_OUTAGE.toMillis())))
                 : OptionalLong.empty();
     }
 
     @Override
     public Map<String, Match> findMatches(List<Query> queries, long nowMillis) throws JournalException {
-        Map<String, Match> matches = new HashMap<>(orphans.findMatches(queries));
-        if (oldOutcomes != null && state.oldOutcomeTotals != null) {
-            oldOutcomes.findOutcomes(queries.stream().map(Query::key).toList()).forEach((key, outcome) -> {
-                if (outcome.receipt() != null || !(matches.get(key) instanceof Decided)) {
-                    matches.put(key, outcome);
-                }
-            });
-        }
+        Map<String, Decided> outcomes = oldOutcomes == null || state.oldOutcomeTotals == null
+                ? Map.of()
+                : oldOutcomes.findOutcomes(queries.stream().map(Query::key).toList());
+        Map<String, Match> matches = new HashMap<>(outcomes);
+        // Only an entry that names the key, as after its reuse, replaces an old outcome. An equal payload may be
+        // another key's.
+        orphans.findMatches(queries.stream()
+                        .map(query -> outcomes.containsKey(query.key()) ? new Query(query.key(), null) : query)
+                        .toList())
+                .forEach((key, match) -> {
+                    Decided outcome = outcomes.get(key);
+                    if (outcome == null || (match instanceof Decided orphan && replacesOutcome(orphan, outcome))) {
+                        matches.put(key, match);
+                    }
+                });
         return matches;
     }
 
@@ -137,6 +146,11 @@ public final class EarlierEntries implements EarlierRecords {
     void importOrphans(List<Receipt> receipts, long decidedMillis) throws JournalException {
         receipts.forEach(receipt -> orphans.addReceipt(receipt, updateOpenTags(receipt.leaf()), decidedMillis));
         orphans.writeChanges();
+    }
+
+    private static boolean replacesOutcome(Decided orphan, Decided outcome) {
+        return orphan.sequence() > outcome.sequence()
+                || (orphan.sequence() == outcome.sequence() && outcome.receipt() == null);
     }
 
     /** Stores the entry if it is a key's tag. Removes the tags that name its number, and returns the digests of the earlier ones. */

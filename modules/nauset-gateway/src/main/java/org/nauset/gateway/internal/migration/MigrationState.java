@@ -37,6 +37,9 @@ public final class MigrationState {
     /** The same for a fence's tag, if that is lower. */
     long firstSessionTagSequence = Long.MAX_VALUE;
 
+    /** If true, an untagged cancellation of a binding may be the fence of another journal, which has then paid the key. */
+    boolean hasUnattributedEntry;
+
     public static MigrationState read(ByteReader reader) {
         MigrationState state = new MigrationState();
         state.oldOutcomeTotals = reader.readOptional(Totals::read);
@@ -49,6 +52,7 @@ public final class MigrationState {
         state.hasUntaggedSession = reader.readBoolean();
         state.firstTagSequence = reader.readLong();
         state.firstSessionTagSequence = reader.readLong();
+        state.hasUnattributedEntry = reader.readBoolean();
         return state;
     }
 
@@ -62,7 +66,8 @@ public final class MigrationState {
                 .writeLong(deferredEndSequence)
                 .writeBoolean(hasUntaggedSession)
                 .writeLong(firstTagSequence)
-                .writeLong(firstSessionTagSequence);
+                .writeLong(firstSessionTagSequence)
+                .writeBoolean(hasUnattributedEntry);
     }
 
     /** Precedes a replay from the first receipt, in which the journal accounts for no entry. */

@@ -40,6 +40,8 @@ public final class OldJournal {
     private final LongStream.Builder orphanSequences = LongStream.builder();
     private final Totals outcomeTotals;
     private long endMillis;
+    /** The numbers of the pending rows and of their open tags. */
+    private long openSequenceCount;
     /** The sum of the keys' hashes in the table, less that in its index. */
     private long keyHashDifference;
 
@@ -89,7 +91,11 @@ public final class OldJournal {
         Receipt revocation = oldOutcomes.verifyReceipt(encodedRevocation);
         checkIntegrity(revocation != null || encodedRevocation.isEmpty(), "the revocation's receipt is invalid");
         long nextOrdinal = getCounter("next_ordinal");
-        checkIntegrity(nextOrdinal >= 0, "next_ordinal=" + nextOrdinal);
+        // A higher ordinal would skip a pending row's receipt. The bound is exact unless a fence is unfinished.
+        long maxOrdinal = openSequenceCount == 0
+                ? Long.MAX_VALUE
+                : firstOrdinal + getCounter("next_sequence") - openSequenceCount;
+        checkIntegrity(nextOrdinal >= 0 && nextOrdinal <= maxOrdinal, "next_ordinal=" + nextOrdinal);
         if (!isDamaged && !isFormat1()) {
             state.ownFenceEndSequence = getCounter("own_fence_end_sequence");
             state.deferredStartSequence = getCounter("deferred_start_sequence");
@@ -113,6 +119,7 @@ public final class OldJournal {
     private void addPendingRow(Map<String, Object> row, RequestSecret secret) {
         String key = String.valueOf(row.get("idempotency_key"));
         long sequence = getNumber(row, "sequence");
+        openSequenceCount += getNumber(row, "open_tag_offset") > 0 ? 2 : 1;
         Bytes payload = getBytes(row, "payload");
         Digest payloadDigest = EntryLeaf.computePayloadDigest(payload);
         if (!checkIntegrity(

@@ -107,7 +107,7 @@ final class Orphans {
     }
 
     /** A key that was used again after its retention has several outcomes, of which the last counts. */
-    private static @Nullable Match selectMatch(Query query, List<StoredRow> rows) {
+    private @Nullable Match selectMatch(Query query, List<StoredRow> rows) {
         Bytes payload = query.payload();
         Decided newest = null;
         Ambiguous ambiguity = null;
@@ -130,8 +130,11 @@ final class Orphans {
     }
 
     /** A cancellation or expiry has no digest of the key's payload. */
-    private static Decided createDecided(Receipt receipt, @Nullable KeyBinding binding) {
+    private Decided createDecided(Receipt receipt, @Nullable KeyBinding binding) {
         EntryLeaf leaf = receipt.leaf();
+        if (Tags.isUntaggedCancellation(leaf) && state.hasUnattributedEntry) {
+            return new Decided(leaf.sequence(), null, null, null, false);
+        }
         return binding == null
                 ? new Decided(
                         leaf.sequence(),

@@ -172,6 +172,17 @@ class EarlierEntriesTest {
     }
 
     @Test
+    void untaggedCancellationIsNotAnsweredIfAnotherJournalMayHavePaidItsKey() throws JournalException {
+        height = 1;
+        addBinding("k0", 0, 0, true);
+        recordCancellation(0, Bytes.EMPTY);
+        Receipt payment = recordInstruction(1, PAYLOAD);
+
+        assertThat(((Decided) findMatch("k0", null)).receipt()).isNull();
+        assertThat(findReceipt("k0")).isEqualTo(payment);
+    }
+
+    @Test
     void orphanWithAnOldBlockTimeIsKeptForTheWholeRetentionAndRemovedWithItsTag() throws JournalException {
         nowMillis += Duration.ofDays(30).toMillis();
         recordTag(0, Tags.Kind.KEY, "monday");

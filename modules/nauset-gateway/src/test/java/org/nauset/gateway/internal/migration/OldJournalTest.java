@@ -92,7 +92,16 @@ class OldJournalTest {
         }
 
         replayReceipts();
+        journal.removeExpiredOutcomes(Long.MAX_VALUE, 100);
         assertDecided("pending", false);
+    }
+
+    @Test
+    void keyThatWasUsedAgainAfterTheBackupGetsItsLaterOutcome() throws Exception {
+        restoreDump("backup.sql", "UPDATE nauset_outcomes SET idempotency_key = 'lost-paid-1'");
+        takeJournal();
+        replayReceipts();
+        assertDecided("lost", true);
     }
 
     @ParameterizedTest
@@ -128,6 +137,7 @@ class OldJournalTest {
             strings = {
                 "DELETE FROM nauset_outcomes WHERE idempotency_key = 'old-paid-1'",
                 "DELETE FROM nauset_pending",
+                "UPDATE nauset_gateway SET next_ordinal = next_sequence - 1",
                 "UPDATE nauset_pending SET payload = substr(payload, 2) WHERE idempotency_key = 'pending-paid-1'",
                 "UPDATE nauset_outcomes SET receipt = substr(receipt, 2) WHERE idempotency_key IS NULL"
             })
@@ -178,7 +188,8 @@ class OldJournalTest {
     void earlierRecordsAreRemovedAfterTheirRetention() throws Exception {
         restoreDump("journal.sql", "");
         takeJournal();
-        JournalState state = journal.getState();
+        JournalState state = new JournalState(40_000, 1, 40_000, null, null, null);
+        journal.commitChanges(state);
         journal.removeExpiredOutcomes(receipts.get(0).checkpoint().header().timestampMillis(), 100);
         assertDecided("old", false);
 

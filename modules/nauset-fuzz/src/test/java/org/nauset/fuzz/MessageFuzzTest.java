@@ -32,8 +32,10 @@ import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ReceiptBatch;
+import org.nauset.protocol.unit.ParsedPayload;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.version.ProtocolRules;
 
@@ -60,7 +62,11 @@ class MessageFuzzTest {
     void fuzzEnvelope(byte[] input) throws Exception {
         FuzzSupport.checkParser(input, MalformedException.class, () -> {
             Envelope envelope = Envelope.decode(Bytes.wrap(input));
-            envelope.checkLimits(SampleValues.GENESIS.parameters(), ProtocolRules.NEWEST_VERSION);
+            envelope.checkLimits(
+                    SampleValues.GENESIS.parameters(),
+                    envelope.getFormat() == WireFormat.V1
+                            ? ProtocolRules.OLDEST_VOTING_VERSION
+                            : ProtocolRules.NEWEST_VERSION);
             // The core calls this on a worker, where any exception would stop the validator.
             assertThatCode(() -> REGISTRY.verifyEnvelope(envelope)).doesNotThrowAnyException();
         });
@@ -72,8 +78,9 @@ class MessageFuzzTest {
         FuzzSupport.checkParser(
                 input,
                 MalformedException.class,
-                () -> UnitPayload.parseEnvelopes(
-                        Bytes.wrap(input), SampleValues.GENESIS.parameters(), ProtocolRules.NEWEST_VERSION));
+                () -> assertThat(ParsedPayload.parse(Bytes.wrap(input), SampleValues.GENESIS.createCommittee())
+                                .computeDigest())
+                        .isEqualTo(UnitPayload.computeDigest(Bytes.wrap(input))));
     }
 
     /** Any validator can put a record in a unit, and another exception would stop all validators at that block. */

@@ -212,6 +212,15 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
     cluster.run_command(f"submit --config gateways/{VALIDATOR_COUNT + 2}.toml --timeout-seconds 3", "nauset", PREVIOUS)
 
 
+def check_downgrade_is_refused(cluster: Cluster) -> None:
+    cluster.stop_validator(0)
+    files = read_files("validators/0")
+    cluster.run_command("validator run --config validators/0/validator.toml", "formatVersion=4; expected 3", PREVIOUS)
+    check_equal("files are unchanged after the refused start", read_files("validators/0") == files, True)
+    cluster.start_validator(0, CURRENT)
+    cluster.wait_until_ready(0)
+
+
 def reconfigure_cluster(cluster: Cluster) -> None:
     directory = f"validators/{ADDED_INDEX}"
     addresses = [f"127.0.0.1:{cluster.base_port + 3 * ADDED_INDEX + offset}" for offset in range(3)]
@@ -265,6 +274,7 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
         upgrade_validators_with_failures(cluster)
         upgrade_clients(cluster)
         activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[postgresql])
+        check_downgrade_is_refused(cluster)
         reconfigure_cluster(cluster)
     else:
         for index in range(VALIDATOR_COUNT):

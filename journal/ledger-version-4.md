@@ -63,7 +63,7 @@ share a key, since a correct durable gateway would seldom reach the ledger's ref
 | An envelope of the next session counts as obsolete | Seed 1, `no_forgery` |
 | A retired key is accepted | Seed 1, `true_delivery` |
 | A snapshot resets the inboxes | Seed 11, `inbox_root` |
-| An envelope of the earlier format is executed | None in 1,700 seeds, probably because clients resend a withheld envelope before the activation. `SessionOrderingTest` scripts it |
+| An envelope of the earlier format is executed | One of 800 seeds, so `SessionOrderingTest` scripts it. A first patch passed 1,700 seeds, because it removed only one of the two format checks |
 
 Forging and replaying are separate lying actions. Honest validators stop linking a forger at its first forgery, so its
 replays would never be ordered.

@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>org.nauset</groupId>
+      <artifactId>nauset-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
       <artifactId>nauset-consensus</artifactId>
     </dependency>
     <dependency>

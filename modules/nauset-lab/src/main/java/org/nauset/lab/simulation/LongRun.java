@@ -55,7 +55,7 @@ final class LongRun {
                                 .withBlockCacheBytes(BLOCK_CACHE_BYTES)
                                 .withRetention(RETENTION_BYTES, null)));
         cluster.startValidators();
-        cluster.createWorkload().startArrivals(ENVELOPES_PER_SECOND);
+        cluster.createWorkload(cluster.getKeys().gatewayKeys().size()).startArrivals(ENVELOPES_PER_SECOND);
         output.println("ordered_units,height,live_heap_bytes,cpu_micros_per_round");
         for (int sample = 1; sample <= SAMPLE_COUNT; sample++) {
             long startHeight = cluster.getLedger().getReportedHeight();

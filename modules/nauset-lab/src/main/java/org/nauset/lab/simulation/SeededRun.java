@@ -1,5 +1,8 @@
 package org.nauset.lab.simulation;
 
+import org.nauset.lab.simulation.durable.DurableService;
+import java.util.stream.IntStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,8 @@ import org.nauset.lab.simulation.workload.Workload;
 
 /** One complete run: a configuration, a workload and faults, all drawn from one seed. */
 final class SeededRun {
+    private static final int DURABLE_GATEWAY_COUNT = 2;
+
     private SeededRun() {}
 
     /** @param validatorCount 0 to draw it from the seed */
@@ -59,7 +64,11 @@ final class SeededRun {
         }
         cluster.startValidators();
         ChangeSchedule.scheduleChanges(cluster, configuration.faultPeriodMicros(), configuration.changeCount());
-        Workload workload = cluster.createWorkload();
+        Workload workload = cluster.createWorkload(configuration.gatewayCount());
+        List<DurableService> services = IntStream.range(configuration.gatewayCount(), cluster.getKeys().gatewayKeys().size())
+                .mapToObj(gatewayIndex -> new DurableService(cluster, gatewayIndex))
+                .toList();
+        services.forEach(service -> service.scheduleTraffic(configuration.faultPeriodMicros(), options.hasFaults()));
         workload.startArrivals(configuration.envelopesPerSecond());
         context.scheduler()
                 .scheduleAt(context.random().nextLong(configuration.faultPeriodMicros()), workload::submitBurst);
@@ -71,6 +80,7 @@ final class SeededRun {
         workload.stopArrivals();
         ChangeProgress.waitForEpoch(cluster, configuration.changeCount());
         new ProgressChecker(cluster, workload).waitUntilRecovered();
+ services.forEach(DurableService::waitUntilAnswered);
         cluster.stopValidators();
     }
 
@@ -82,8 +92,7 @@ final class SeededRun {
                 configuration.firstProtocolVersion(),
                 configuration.parameters(),
                 validatorCount,
-                configuration.gatewayCount(),
-                random);
+                configuration.gatewayCount() + DURABLE_GATEWAY_COUNT, random);
         long parentSeed = random.nextLong();
         return new SimulatedCluster(
                 context,

@@ -91,6 +91,11 @@ public final class LedgerChecker {
         return reportedHeight;
     }
 
+    /** The newest block whose entries are checked, or null before the first. */
+    public @Nullable BlockHeader findLastHeader() {
+        return lastHeader;
+    }
+
     /** Records that an honest validator has stored the block at height. */
     public void recordHonestBlock(long height) {
         honestHeight = Math.max(honestHeight, height);

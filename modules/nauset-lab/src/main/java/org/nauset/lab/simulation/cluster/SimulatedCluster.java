@@ -144,13 +144,17 @@ public final class SimulatedCluster {
         return validators.stream().filter(filter).toList();
     }
 
-    public Workload createWorkload() {
-        return new Workload(
-                context,
-                keys,
-                ledger,
-                consortium::findMemberKey,
-                validators.stream().<ClientApi>map(SimulatedClientApi::new).toList());
+    public ClusterKeys getKeys() {
+        return keys;
+    }
+
+    public List<ClientApi> listClientApis() {
+        return validators.stream().<ClientApi>map(SimulatedClientApi::new).toList();
+    }
+
+    /** @param gatewayCount the workload uses this many of the first gateways of the genesis */
+    public Workload createWorkload(int gatewayCount) {
+        return new Workload(context, keys, gatewayCount, ledger, consortium::findMemberKey, listClientApis());
     }
 
     void reportChangeStep() {

@@ -25,7 +25,7 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
 
 /** The ports of one production gateway, and the receipts that the certified chain holds for it. */
-final class SimulatedPorts implements GatewayPorts {
+public final class SimulatedPorts implements GatewayPorts {
     final SimulationContext context;
     final Digest clientId;
     /** By ordinal. The application removes those that it has long acknowledged. */
@@ -43,13 +43,12 @@ final class SimulatedPorts implements GatewayPorts {
     private ValidatorDirectory directory;
     private final long clockOffsetMillis;
 
-    SimulatedPorts(
-            SimulationContext context,
+    public SimulatedPorts(SimulationContext context,
             ClusterKeys keys,
             ChangeChecker changes,
             List<ClientApi> validators,
             ClientIdentity identity,
-            UnaryOperator<Envelope> signer) {
+            UnaryOperator<Envelope> signer, double hostileLinkProbability) {
         this.context = context;
         this.keys = keys;
         this.changes = changes;
@@ -58,7 +57,7 @@ final class SimulatedPorts implements GatewayPorts {
         this.signer = signer;
         clientId = identity.computeId();
         clockOffsetMillis = context.random().nextLong(-1_000_000_000, 1_000_000_000);
-        if (context.random().drawBoolean(0.25)) {
+        if (context.random().drawBoolean(hostileLinkProbability)) {
             List<Integer> indexes =
                     IntStream.range(0, validators.size()).boxed().toList();
             context.random().drawSample(indexes, indexes.size()).stream()
@@ -70,7 +69,7 @@ final class SimulatedPorts implements GatewayPorts {
         directory = new ValidatorDirectory(keys.getGenesis().createCommittee(), hostileValidators);
     }
 
-    void addReceipt(Receipt receipt) {
+    public void addReceipt(Receipt receipt) {
         receipts.put(receipt.leaf().ordinal(), receipt);
         connections.forEach(SimulatedConnection::wakeValidator);
     }

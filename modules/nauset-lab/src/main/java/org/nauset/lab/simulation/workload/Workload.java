@@ -31,8 +31,7 @@ public final class Workload {
     /** @param memberKeys the keys of the newest committee, by member index */
     public Workload(
             SimulationContext context,
-            ClusterKeys keys,
-            LedgerChecker ledger,
+            ClusterKeys keys, int gatewayCount, LedgerChecker ledger,
             IntFunction<@Nullable SigningKey> memberKeys,
             List<ClientApi> validators) {
         this.context = context;
@@ -42,7 +41,7 @@ public final class Workload {
         this.validators = validators;
         keyPublisher =
                 new KeyPublisher(context, keys.clusterContext().getSigningContext(), ledger, memberKeys, validators);
-        for (int index = 0; index < keys.gatewayKeys().size(); index++) {
+        for (int index = 0; index < gatewayCount; index++) {
             addGateway(
                     keys.gatewayKeys().get(index),
                     keys.getGenesis().initialClients().get(index));

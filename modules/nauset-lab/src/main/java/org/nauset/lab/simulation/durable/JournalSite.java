@@ -1,0 +1,10 @@
+package org.nauset.lab.simulation.durable;
+
+import org.nauset.gateway.internal.store.MemoryDatabase;
+import org.nauset.gateway.internal.port.RequestSecret;
+/** One copy of a gateway's journal, and the request secret of the instances that use it. */
+record JournalSite(MemoryDatabase database, RequestSecret secret) {
+    JournalSite createCopy() {
+        return new JournalSite(database.createCopy(), secret);
+    }
+}

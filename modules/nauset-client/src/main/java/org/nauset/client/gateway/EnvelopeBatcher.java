@@ -126,7 +126,8 @@ final class EnvelopeBatcher {
                 && first.sequence + batch.size() == instruction.sequence;
     }
 
-    private void closeBatch() {
+    /** Gives every added instruction its envelope. */
+    void closeBatch() {
         if (batch.isEmpty()) {
             return;
         }

@@ -239,6 +239,8 @@ final class SessionDriver extends AbstractGatewayDriver {
     }
 
     private void releaseInstructions() {
+        // An instruction without an envelope would otherwise get one later, which nothing releases.
+        batcher.closeBatch();
         instructions.values().forEach(instruction -> releaseEnvelope(instruction.envelope, null));
         instructions.clear();
         inFlightCount = 0;

@@ -211,6 +211,24 @@ final class SessionChannelTest {
         assertThat(closeReasons).extracting(ClientException::getCode).containsExactly(ErrorCode.NOT_ENROLLED);
     }
 
+    @Test
+    void instructionThatAwaitedItsBatchAtTheEndOfASessionIsPaidInTheNext() {
+        openChannel(0, GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(4));
+        SessionId firstId = startSession();
+        channel.sendInstructions(List.of(createInstruction(0, false)));
+        channel.sendOpenSession(firstId, 6);
+        waitUntil(() -> leaves.stream()
+                        .filter(leaf -> leaf.kind() == EntryKind.OPEN_SESSION)
+                        .count()
+                == 2);
+
+        channel.startSession(firstId.createSuccessor(6));
+        channel.sendInstructions(List.of(createInstruction(0, false)));
+
+        waitUntil(() -> leaves.size() == 3);
+        assertThat(leaves).extracting(EntryLeaf::kind).containsOnlyOnce(EntryKind.INSTRUCTION);
+    }
+
     private static Instruction createInstruction(long sequence, boolean isCancelled) {
         byte[] requestDigest = new byte[Attributes.SESSION_REQUEST_DIGEST_BYTES];
         Arrays.fill(requestDigest, (byte) sequence);
@@ -242,12 +260,12 @@ final class SessionChannelTest {
     }
 
     private void openChannel(long fromOrdinal) {
+        openChannel(fromOrdinal, GatewaySettings.DEFAULTS);
+    }
+
+    private void openChannel(long fromOrdinal, GatewaySettings settings) {
         channel = SessionChannel.open(
-                cluster.getContext(),
-                credentials,
-                GatewaySettings.DEFAULTS,
-                fromOrdinal,
-                new SessionChannel.Listener() {
+                cluster.getContext(), credentials, settings, fromOrdinal, new SessionChannel.Listener() {
                     @Override
                     public void handleReceipt(Receipt receipt) {
                         leaves.add(receipt.leaf());

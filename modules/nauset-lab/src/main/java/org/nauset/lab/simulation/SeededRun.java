@@ -1,10 +1,9 @@
 package org.nauset.lab.simulation;
 
-import org.nauset.lab.simulation.durable.DurableService;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.lab.simulation.cluster.AdversarialParents;
@@ -12,6 +11,7 @@ import org.nauset.lab.simulation.cluster.SimulatedCluster;
 import org.nauset.lab.simulation.cluster.SimulatedValidator;
 import org.nauset.lab.simulation.cluster.ValidatorOptions;
 import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.durable.DurableService;
 import org.nauset.lab.simulation.engine.Coverage;
 import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.InvariantViolation;
@@ -65,7 +65,9 @@ final class SeededRun {
         cluster.startValidators();
         ChangeSchedule.scheduleChanges(cluster, configuration.faultPeriodMicros(), configuration.changeCount());
         Workload workload = cluster.createWorkload(configuration.gatewayCount());
-        List<DurableService> services = IntStream.range(configuration.gatewayCount(), cluster.getKeys().gatewayKeys().size())
+        List<DurableService> services = IntStream.range(
+                        configuration.gatewayCount(),
+                        cluster.getKeys().gatewayKeys().size())
                 .mapToObj(gatewayIndex -> new DurableService(cluster, gatewayIndex))
                 .toList();
         services.forEach(service -> service.scheduleTraffic(configuration.faultPeriodMicros(), options.hasFaults()));
@@ -80,7 +82,7 @@ final class SeededRun {
         workload.stopArrivals();
         ChangeProgress.waitForEpoch(cluster, configuration.changeCount());
         new ProgressChecker(cluster, workload).waitUntilRecovered();
- services.forEach(DurableService::waitUntilAnswered);
+        services.forEach(DurableService::waitUntilAnswered);
         cluster.stopValidators();
     }
 
@@ -92,7 +94,8 @@ final class SeededRun {
                 configuration.firstProtocolVersion(),
                 configuration.parameters(),
                 validatorCount,
-                configuration.gatewayCount() + DURABLE_GATEWAY_COUNT, random);
+                configuration.gatewayCount() + DURABLE_GATEWAY_COUNT,
+                random);
         long parentSeed = random.nextLong();
         return new SimulatedCluster(
                 context,

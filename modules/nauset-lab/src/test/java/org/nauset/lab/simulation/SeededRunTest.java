@@ -62,7 +62,15 @@ class SeededRunTest {
                         "entries_undeliverable",
                         "freed_sequences",
                         "outcome_wrong_session",
-                        "gateway_restarts", "durable_answers_final", "durable_answers_conflict", "durable_answers_pruned", "durable_answers_ambiguous", "durable_answers_revoked", "durable_keys_reused_after_retention", "durable_permanent_network_losses", "durable_exits",
+                        "gateway_restarts",
+                        "durable_answers_final",
+                        "durable_answers_conflict",
+                        "durable_answers_pruned",
+                        "durable_answers_ambiguous",
+                        "durable_answers_revoked",
+                        "durable_keys_reused_after_retention",
+                        "durable_permanent_network_losses",
+                        "durable_exits",
                         "stops_by_full_disk"))
                 .allSatisfy(name -> assertThat(coverage.getCount(name)).as(name).isPositive());
     }

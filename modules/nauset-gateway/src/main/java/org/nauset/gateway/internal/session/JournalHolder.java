@@ -27,6 +27,8 @@ final class JournalHolder implements AutoCloseable {
     private static final int MIN_STEP_EVENT_COUNT = 256;
 
     private static final int RECOVERY_STEP_EVENT_COUNT = 4096;
+    /** The search for retained receipts waits for silent validators. A takeover would only start it again. */
+    static final long REPLAY_TIMEOUT_MILLIS = 60_000;
 
     private final InstanceContext context;
     private final HeldJournal journal;
@@ -43,6 +45,8 @@ final class JournalHolder implements AutoCloseable {
 
     private int checkedMaxPayloadBytes = Integer.MAX_VALUE;
     private long publishedHeight;
+    /** When the last receipt arrived, or else when the wait for a session began. */
+    private long replayProgressMillis;
 
     JournalHolder(InstanceContext context, HeldJournal journal, Runnable wakeUpHandler) throws JournalException {
         this.context = context;
@@ -53,6 +57,7 @@ final class JournalHolder implements AutoCloseable {
         suspensionDetector = new SuspensionDetector(context.clock());
         conflictingRequests = new ConflictingRequests(context.clock(), table);
         publishedHeight = context.getVerifiedHeight();
+        replayProgressMillis = context.clock().getMonotonicMillis();
         channel = context.cluster().openChannel(records.getNextOrdinal(), wakeUpHandler);
         if (records.getRevocation() != null) {
             enterRevokedState(SessionState.REVOKED);
@@ -75,7 +80,10 @@ final class JournalHolder implements AutoCloseable {
             throw new IllegalStateException(
                     foreignEntry + " is not from this journal; another process has used the gateway key");
         }
-        cancelUnorderableKeys();
+        if (state == SessionState.OPEN) {
+            // Until then, the newest verified committee may be that of an early epoch.
+            cancelUnorderableKeys();
+        }
         records.writeChanges();
 
         RequestBatch batch = new RequestBatch(context, records, table, conflictingRequests, state, createStatus());
@@ -197,6 +205,7 @@ final class JournalHolder implements AutoCloseable {
     private void endSession(String cause) {
         LOGGER.warn("Opening a new session, because {}", cause);
         state = SessionState.OPENING;
+        replayProgressMillis = context.clock().getMonotonicMillis();
         opener.abandonAttempt();
         channel.endSession();
     }
@@ -237,7 +246,10 @@ final class JournalHolder implements AutoCloseable {
 
     /** G8: the height does not advance while envelopes wait and no receipt arrives. */
     private void publishHeight(boolean hasReceipt) throws JournalException {
-        boolean hasWaitingEnvelopes = state == SessionState.OPENING ? !opener.isAttemptFinal() : table.getCount() > 0;
+        long nowMillis = context.clock().getMonotonicMillis();
+        replayProgressMillis = hasReceipt ? nowMillis : replayProgressMillis;
+        boolean isReplaying = opener.isAttemptFinal() && nowMillis - replayProgressMillis < REPLAY_TIMEOUT_MILLIS;
+        boolean hasWaitingEnvelopes = state == SessionState.OPENING ? !isReplaying : table.getCount() > 0;
         if (hasReceipt || !hasWaitingEnvelopes) {
             publishedHeight = context.getVerifiedHeight();
         }

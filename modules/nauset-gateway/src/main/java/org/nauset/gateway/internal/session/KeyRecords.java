@@ -44,6 +44,8 @@ final class KeyRecords {
 
     /** The block time of the last receipt. */
     private long receiptMillis;
+    /** Until the journal is compared with the order, a pending row may depend on an old outcome of an earlier format. */
+    private boolean mayRemoveOutcomes;
 
     KeyRecords(InstanceContext context, HeldJournal journal, PendingTable table) {
         this.context = context;
@@ -133,6 +135,7 @@ final class KeyRecords {
             skippedEntries = null;
         }
         removeEarlierKeys();
+        mayRemoveOutcomes = true;
         sessionNumber = start.sessionId().number();
         table.renumberRows(start.firstSequence());
         nextSequence = start.firstSequence() + table.getCount();
@@ -145,6 +148,7 @@ final class KeyRecords {
             skippedEntries = null;
         }
         removeEarlierKeys();
+        mayRemoveOutcomes = true;
         revocation = receipt;
         for (PendingKey pending : table.listKeys()) {
             decideRow(pending, receipt);
@@ -202,7 +206,9 @@ final class KeyRecords {
         table.writeChanges(journal);
         if (!unwrittenOutcomes.isEmpty()) {
             journal.putOutcomes(List.copyOf(unwrittenOutcomes.values()));
-            journal.removeExpiredOutcomes(computeRetentionStartMillis(), 2 * unwrittenOutcomes.size());
+            if (mayRemoveOutcomes) {
+                journal.removeExpiredOutcomes(computeRetentionStartMillis(), 2 * unwrittenOutcomes.size());
+            }
             unwrittenOutcomes.clear();
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.AbstractThrowableAssert;
@@ -17,11 +18,17 @@ import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.KeyConflictException;
+import org.nauset.gateway.internal.journal.JournalContext;
+import org.nauset.gateway.internal.journal.MemoryJournalPort;
 import org.nauset.gateway.internal.port.ClusterEvent;
+import org.nauset.gateway.internal.port.HeldJournal;
+import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.gateway.internal.port.JournalPort;
 import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.port.RequestSecret;
 import org.nauset.gateway.internal.store.MemoryDatabase;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -99,6 +106,47 @@ class GatewayStateMachineTest {
                 .containsExactly(
                         ScriptedInstance.createRow("a", "pay", 2),
                         ScriptedInstance.createRow("c", "pay", 3).withCancelRequest());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsARowOnlyIfItExceedsTheLimitOfItsSessionsEpoch(boolean isLimitCurrent) {
+        first.openSession();
+        first.submit("a", "x".repeat(65));
+        ScriptedInstance second = restartInstance(first);
+        ledger.maxPayloadBytes = 64;
+        second.runStep();
+        ledger.maxPayloadBytes = isLimitCurrent ? 64 : 100;
+
+        second.openSession();
+
+        assertThat(second.sentRows).extracting(PendingRow::isCancelRequested).containsExactly(isLimitCurrent);
+    }
+
+    @Test
+    void replayRemovesNoEarlierOutcomeThatDecidesAPendingRow() throws JournalException {
+        PendingRow row = ScriptedInstance.createRow("invoice-7", "invoice-7: pay", 0);
+        JournalPort port = new MemoryJournalPort(
+                database, new JournalContext(Digest.ZERO, Digest.ZERO, 0, ScriptedInstance.SECRET, first));
+        HeldJournal converted = Objects.requireNonNull(port.tryTakeJournal(/* isForced= */ false));
+        converted.putPendingRows(List.of(row));
+        converted.commitChanges(converted.getState());
+        port.releaseJournal();
+        ledger.orderEarlierInstruction(row.payload());
+        first.runStep();
+        first.readReceipts();
+        ScriptedInstance copy = createInstance(database.createCopy());
+        copy.openSession();
+        payKey(copy, "other", "pay");
+        ledger.nowMillis += 2 * RETENTION_MILLIS;
+        ledger.certifyBlock();
+
+        ScriptedInstance late = restartInstance(first);
+        late.runStep();
+        late.readReceipts();
+        late.openSession();
+
+        assertThat(late.sentRows).isEmpty();
     }
 
     @Test
@@ -312,6 +360,24 @@ class GatewayStateMachineTest {
         standby.openSession();
 
         assertThat(first.getPhase()).isEqualTo(Phase.STANDBY);
+    }
+
+    @Test
+    void standbyReplacesAHolderWhoseSessionsAreFinalButWhoseReceiptsNeverArrive() {
+        ledger.orderSession(first.attemptSession());
+        ScriptedInstance standby = createInstance(database);
+        long startMillis = ledger.nowMillis;
+        long timeoutMillis = JournalHolder.REPLAY_TIMEOUT_MILLIS;
+
+        while (standby.getPhase() != Phase.RECOVERING && ledger.nowMillis - startMillis < 2 * timeoutMillis) {
+            SessionId attemptedId = first.attemptSession();
+            if (!attemptedId.equals(ledger.sessionId)) {
+                ledger.orderSession(attemptedId);
+            }
+            runCluster(500, first, standby);
+        }
+
+        assertThat(ledger.nowMillis - startMillis).isStrictlyBetween(timeoutMillis, 2 * timeoutMillis);
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.version.ProtocolRules;
 
 /** The receipts of one gateway, which a test orders one by one, and the time that all instances share. */
@@ -30,6 +31,7 @@ final class ScriptedLedger {
 
     final List<Receipt> receipts = new ArrayList<>();
     int protocolVersion = ProtocolRules.SESSION_VERSION;
+    int maxPayloadBytes = 100;
     SessionId sessionId = SessionId.NONE;
     long nowMillis = START_MILLIS;
     /** Null until the first block. */
@@ -40,10 +42,23 @@ final class ScriptedLedger {
     private long usedSession;
 
     Committee getCommittee() {
+        ProtocolParameters defaults = GENESIS_COMMITTEE.parameters();
         return new Committee(
                 0,
                 protocolVersion,
-                GENESIS_COMMITTEE.parameters(),
+                new ProtocolParameters(
+                        maxPayloadBytes,
+                        defaults.maxEnvelopeBytes(),
+                        defaults.maxUnitBytes(),
+                        defaults.maxUnitEnvelopes(),
+                        defaults.maxUnitInstructions(),
+                        defaults.fixedVotes(),
+                        defaults.priorityTierSize(),
+                        defaults.gcDepth(),
+                        defaults.sequenceWindow(),
+                        defaults.snapshotInterval(),
+                        defaults.maxGatewaysPerMember(),
+                        defaults.maxReadersPerMember()),
                 GENESIS_COMMITTEE.members(),
                 GENESIS_COMMITTEE.nextMemberIndex());
     }
@@ -94,6 +109,21 @@ final class ScriptedLedger {
         addEntry(EntryKind.INSTRUCTION, endSequence, Bytes.EMPTY, Attributes.NONE);
     }
 
+    /** An instruction from before protocol version 4, without a tag. */
+    void orderEarlierInstruction(Bytes payload) {
+        EntryLeaf leaf = new EntryLeaf(
+                WireFormat.V1,
+                receipts.size(),
+                EntryKind.INSTRUCTION,
+                0,
+                Digest.ZERO,
+                receipts.size(),
+                endSequence++,
+                EntryLeaf.computePayloadDigest(payload),
+                Attributes.NONE);
+        addReceipt(leaf);
+    }
+
     void orderRevocation() {
         addEntry(EntryKind.REVOCATION, 0, Bytes.EMPTY, Attributes.NONE);
     }
@@ -112,6 +142,10 @@ final class ScriptedLedger {
                 sequence,
                 EntryLeaf.computePayloadDigest(payload),
                 attributes);
+        return addReceipt(leaf);
+    }
+
+    private Receipt addReceipt(EntryLeaf leaf) {
         Receipt receipt = new Receipt(
                 leaf, Bytes.EMPTY, new Checkpoint(certifyBlock(), Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])));
         receipts.add(receipt);

@@ -1,18 +1,19 @@
 package org.nauset.lab.simulation.durable;
 
+import java.time.Instant;
 import java.util.ArrayList;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.lab.simulation.crypto.ClusterKeys;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.nauset.gateway.DurableSubmission;
-import org.nauset.lab.simulation.engine.EventScheduler;
-import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.internal.session.Request;
+import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.engine.EventScheduler;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.encoding.Bytes;
+
 /** The programs that pay through one durable gateway. Each repeats its call at any instance until it has a final answer. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback only schedules an event.
 final class Callers {
@@ -45,12 +46,13 @@ final class Callers {
             return;
         }
         Call first = submissions.get(submissions.size() - (int) random.drawLogUniform(1, submissions.size() + 1L));
-        startCall(switch (random.nextInt(7)) {
-            case 0 -> new Call(Request.Kind.FIND, first.key(), Bytes.EMPTY, null);
-            case 1 -> new Call(Request.Kind.CANCEL, first.key(), Bytes.EMPTY, null);
-            case 2 -> new Call(Request.Kind.SUBMIT, first.key(), drawPayload(), first.deadline());
-            default -> first;
-        });
+        startCall(
+                switch (random.nextInt(7)) {
+                    case 0 -> new Call(Request.Kind.FIND, first.key(), Bytes.EMPTY, null);
+                    case 1 -> new Call(Request.Kind.CANCEL, first.key(), Bytes.EMPTY, null);
+                    case 2 -> new Call(Request.Kind.SUBMIT, first.key(), drawPayload(), first.deadline());
+                    default -> first;
+                });
     }
 
     /** Any key that the gateway has wrongly forgotten then gets a second entry. */
@@ -146,7 +148,8 @@ final class Callers {
                 openCalls.remove(call);
             } else {
                 context.scheduler()
-                        .scheduleAfter(context.random().nextLong(50_000, 800_000), () -> new Attempt(call).sendRequest());
+                        .scheduleAfter(
+                                context.random().nextLong(50_000, 800_000), () -> new Attempt(call).sendRequest());
             }
         }
     }

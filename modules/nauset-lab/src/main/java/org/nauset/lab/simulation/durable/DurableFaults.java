@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import org.nauset.gateway.internal.store.MemoryDatabase;
 import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.store.MemoryDatabase;
+import org.nauset.lab.simulation.durable.PaymentChecker.Cause;
 import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
-import org.nauset.lab.simulation.durable.PaymentChecker.Cause;
 
 /** The faults of one durable gateway's processes, networks and journals. Each run enables a random subset. */
 final class DurableFaults {
@@ -88,12 +88,18 @@ final class DurableFaults {
                 instance.network.setLoss(drawLoss());
                 scheduleEnd(instance);
             }
-            case CLOCK_STEP -> instance.setWallOffsetMillis(random.drawLogUniform(100, 1L << 32) * random.drawOneOf(-1, 1));
+            case CLOCK_STEP ->
+                instance.setWallOffsetMillis(random.drawLogUniform(100, 1L << 32) * random.drawOneOf(-1, 1));
             case RELEASED_ENVELOPES -> access.releaseEnvelopes();
             case DATABASE_DISCONNECTION -> database.endConnection();
-            case FAILED_COMMIT -> { checker.recordCause(Cause.FAILED_COMMIT); database.failNextCommit(random.nextBoolean()); }
+            case FAILED_COMMIT -> {
+                checker.recordCause(Cause.FAILED_COMMIT);
+                database.failNextCommit(random.nextBoolean());
+            }
             case RESTORE -> restoreJournal(drawBackup());
-            case JOURNAL_LOSS -> restoreJournal(new JournalSite(new MemoryDatabase(), sites.getLast().secret()));
+            case JOURNAL_LOSS ->
+                restoreJournal(
+                        new JournalSite(new MemoryDatabase(), sites.getLast().secret()));
             case JOURNAL_DAMAGE -> {
                 checker.recordCause(Cause.STALE_JOURNAL);
                 database.injectDamage(random);
@@ -155,7 +161,8 @@ final class DurableFaults {
     }
 
     private JournalSite createEmptySite() {
-        return new JournalSite(new MemoryDatabase(), new RequestSecret(random.drawBytes(32).toByteArray()));
+        return new JournalSite(
+                new MemoryDatabase(), new RequestSecret(random.drawBytes(32).toByteArray()));
     }
 
     /** Prefers a recent one, like a lagging replica. */
@@ -171,8 +178,8 @@ final class DurableFaults {
     }
 
     private InstanceNetwork.Loss drawLoss() {
-        return random.drawElement(
-                List.of(InstanceNetwork.Loss.ENVELOPES, InstanceNetwork.Loss.RECEIPTS, InstanceNetwork.Loss.EVERYTHING));
+        return random.drawElement(List.of(
+                InstanceNetwork.Loss.ENVELOPES, InstanceNetwork.Loss.RECEIPTS, InstanceNetwork.Loss.EVERYTHING));
     }
 
     private void scheduleEnd(SimulatedInstance instance) {

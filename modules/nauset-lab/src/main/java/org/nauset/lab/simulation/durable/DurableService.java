@@ -1,19 +1,18 @@
 package org.nauset.lab.simulation.durable;
 
-import org.nauset.lab.simulation.check.LedgerChecker;
-import java.util.ArrayList;
-import org.nauset.protocol.genesis.ClientIdentity;
 import java.time.Duration;
-import org.nauset.lab.simulation.engine.EventScheduler;
-import org.nauset.client.gateway.GatewaySettings;
-import org.nauset.lab.simulation.engine.InvariantViolation;
-import org.nauset.gateway.JournalSettings;
+import java.util.ArrayList;
 import java.util.List;
-import org.nauset.protocol.genesis.ProtocolParameters;
-import org.nauset.lab.simulation.engine.SeededRandom;
-import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.gateway.JournalSettings;
+import org.nauset.lab.simulation.check.LedgerChecker;
 import org.nauset.lab.simulation.cluster.SimulatedCluster;
+import org.nauset.lab.simulation.engine.EventScheduler;
+import org.nauset.lab.simulation.engine.InvariantViolation;
+import org.nauset.lab.simulation.engine.SeededRandom;
 import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
 /** One gateway key of the genesis with its instances, callers, faults and checker. */
 public final class DurableService {
     private static final long POLL_INTERVAL_MICROS = 100_000;
@@ -22,7 +21,7 @@ public final class DurableService {
 
     private final SimulationContext context;
     private final LedgerChecker ledger;
-private final PaymentChecker checker;
+    private final PaymentChecker checker;
     private final List<SimulatedInstance> instances = new ArrayList<>();
     private final Callers callers;
     private final DurableFaults faults;
@@ -30,12 +29,16 @@ private final PaymentChecker checker;
     public DurableService(SimulatedCluster cluster, int gatewayIndex) {
         context = cluster.getContext();
         ledger = cluster.getLedger();
-SeededRandom random = context.random();
+        SeededRandom random = context.random();
         Duration keyRetention = random.drawBoolean(0.6)
                 ? JournalSettings.DEFAULT_KEY_RETENTION
                 : Duration.ofMillis(random.drawLogUniform(200, 10_000));
         checker = new PaymentChecker(context, ledger, keyRetention);
-        GatewayAccess access = new GatewayAccess(cluster, cluster.getGenesis().initialClients().get(gatewayIndex), cluster.getKeys().gatewayKeys().get(gatewayIndex), checker::checkEntry);
+        GatewayAccess access = new GatewayAccess(
+                cluster,
+                cluster.getGenesis().initialClients().get(gatewayIndex),
+                cluster.getKeys().gatewayKeys().get(gatewayIndex),
+                checker::checkEntry);
         GatewaySettings settings = new GatewaySettings(
                 random.drawBoolean(0.2),
                 random.drawOneOf(1, 4, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS),

@@ -2,23 +2,24 @@ package org.nauset.lab.simulation.durable;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.nauset.lab.simulation.workload.ClientApi;
-import org.nauset.protocol.genesis.ClientIdentity;
-import org.nauset.lab.simulation.check.ClientModel;
+import java.util.List;
 import java.util.function.Consumer;
+import org.nauset.lab.simulation.check.ClientModel;
+import org.nauset.lab.simulation.check.LedgerChecker;
+import org.nauset.lab.simulation.cluster.SimulatedCluster;
+import org.nauset.lab.simulation.engine.SeededRandom;
+import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.lab.simulation.workload.ClientApi;
+import org.nauset.lab.simulation.workload.SimulatedPorts;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.lab.simulation.check.LedgerChecker;
-import java.util.List;
-import org.nauset.protocol.block.Receipt;
-import org.nauset.lab.simulation.engine.SeededRandom;
-import org.nauset.protocol.encoding.SigningContext;
-import org.nauset.protocol.crypto.SigningKey;
-import org.nauset.lab.simulation.cluster.SimulatedCluster;
-import org.nauset.lab.simulation.workload.SimulatedPorts;
-import org.nauset.lab.simulation.engine.SimulationContext;
-import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.genesis.ClientIdentity;
+
 /** How the instances of one gateway key reach the cluster, and what the validators retain of its history. */
 final class GatewayAccess {
     final SimulationContext context;
@@ -37,7 +38,8 @@ final class GatewayAccess {
 
     private long nextOrdinal;
 
-    GatewayAccess(SimulatedCluster cluster, ClientIdentity identity, SigningKey key, Consumer<Receipt> receiptListener) {
+    GatewayAccess(
+            SimulatedCluster cluster, ClientIdentity identity, SigningKey key, Consumer<Receipt> receiptListener) {
         this.cluster = cluster;
         this.key = key;
         context = cluster.getContext();
@@ -47,7 +49,14 @@ final class GatewayAccess {
         model = ledger.registerClient(identity);
         retainedOrdinals = new long[validators.size()];
         // Hostile links are in addition to the fault budget, but only a quorum can show which receipts are pruned.
-ports = new SimulatedPorts(context, cluster.getKeys(), ledger.getChanges(), validators, identity, this::signEnvelope, /* hostileLinkProbability= */ 0);
+        ports = new SimulatedPorts(
+                context,
+                cluster.getKeys(),
+                ledger.getChanges(),
+                validators,
+                identity,
+                this::signEnvelope,
+                /* hostileLinkProbability= */ 0);
         model.setReceiptListener(receipt -> {
             nextOrdinal = receipt.leaf().ordinal() + 1;
             receiptListener.accept(receipt);
@@ -108,6 +117,8 @@ ports = new SimulatedPorts(context, cluster.getKeys(), ledger.getChanges(), vali
     }
 
     private void submitEnvelope(Envelope envelope) {
-        context.random().drawElement(validators).submitEnvelopes(List.of(envelope), (unusedEnvelope, unusedError) -> {});
+        context.random()
+                .drawElement(validators)
+                .submitEnvelopes(List.of(envelope), (unusedEnvelope, unusedError) -> {});
     }
 }

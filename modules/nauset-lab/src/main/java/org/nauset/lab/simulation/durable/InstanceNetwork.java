@@ -1,24 +1,25 @@
 package org.nauset.lab.simulation.durable;
 
-import org.nauset.client.ClientException;
-import org.nauset.protocol.genesis.ClientIdentity;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.client.internal.routing.GatewayConnection;
-import org.nauset.client.internal.routing.GatewayPorts;
-import org.nauset.protocol.grpc.GatewayStatus;
-import org.nauset.protocol.genesis.Genesis;
-import org.nauset.lab.simulation.engine.InvariantViolation;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import org.nauset.protocol.block.Receipt;
 import java.util.Set;
-import org.nauset.protocol.grpc.SubmitResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.lab.simulation.engine.InvariantViolation;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.SubmitResponse;
+
 /** The network of one instance. It adds isolation, withheld envelopes, pruned receipts and false session IDs to the gateway's ports. */
 final class InstanceNetwork implements GatewayPorts {
     /** What the network loses. */

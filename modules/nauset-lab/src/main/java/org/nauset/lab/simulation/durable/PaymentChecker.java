@@ -1,32 +1,33 @@
 package org.nauset.lab.simulation.durable;
 
-import org.nauset.gateway.internal.port.JournalException;
-import org.nauset.gateway.AmbiguousKeyException;
-import java.util.ArrayList;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.client.ClientException;
 import java.time.Duration;
-import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.block.EntryLeaf;
+import java.util.ArrayList;
 import java.util.EnumSet;
-import org.nauset.protocol.grpc.ErrorCode;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.nauset.lab.simulation.engine.InvariantViolation;
-import org.nauset.gateway.KeyConflictException;
-import org.nauset.lab.simulation.check.LedgerChecker;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.nauset.client.gateway.Outcome;
-import org.nauset.protocol.block.Receipt;
-import org.nauset.gateway.internal.session.Request;
 import java.util.Set;
-import org.nauset.lab.simulation.engine.SimulationContext;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.gateway.AmbiguousKeyException;
+import org.nauset.gateway.KeyConflictException;
+import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.gateway.internal.session.Request;
+import org.nauset.lab.simulation.check.LedgerChecker;
+import org.nauset.lab.simulation.engine.InvariantViolation;
+import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.grpc.ErrorCode;
+
 /**
  * Compares the calls and answers of one durable gateway with the agreed chain. It reads no journal and no instance's state. A key
  * has at most one entry within its retention, by block time, and every final answer describes that entry.
@@ -38,7 +39,8 @@ final class PaymentChecker {
         STALE_JOURNAL,
         /** Instances have run with different copies of the journal. */
         SECOND_JOURNAL,
-        SECOND_SECRET, FAILED_COMMIT,
+        SECOND_SECRET,
+        FAILED_COMMIT,
         PRUNING
     }
 
@@ -73,7 +75,10 @@ final class PaymentChecker {
     void recordCall(Call call, Bytes requestDigest) {
         if (call.kind() == Request.Kind.SUBMIT) {
             Call earlier = submissions.putIfAbsent(requestDigest, call);
-            check(earlier == null || earlier.equals(call), "durable_true_entry", () -> call + " has the request digest of " + earlier);
+            check(
+                    earlier == null || earlier.equals(call),
+                    "durable_true_entry",
+                    () -> call + " has the request digest of " + earlier);
         } else if (call.kind() == Request.Kind.CANCEL) {
             cancelledKeys.add(call.key());
         }
@@ -90,7 +95,8 @@ final class PaymentChecker {
 
     void checkEntry(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
-        context.coverage().incrementCount("durable_entries_" + leaf.kind().name().toLowerCase(Locale.ROOT));
+        context.coverage()
+                .incrementCount("durable_entries_" + leaf.kind().name().toLowerCase(Locale.ROOT));
         if (leaf.kind() == EntryKind.REVOCATION) {
             revocation = receipt;
         }
@@ -105,29 +111,35 @@ final class PaymentChecker {
         KeyEntry retained = findRetainedEntry(call.key(), getBlockMillis(receipt));
         if (retained != null) {
             throw new InvariantViolation(
-                    "durable_one_entry", "key=" + call.key() + " has " + retained.receipt().leaf() + " and " + leaf);
+                    "durable_one_entry",
+                    "key=" + call.key() + " has " + retained.receipt().leaf() + " and " + leaf);
         }
         if (!listEntries(call.key()).isEmpty()) {
             context.coverage().incrementCount("durable_keys_reused_after_retention");
         }
-        entriesByKey.computeIfAbsent(call.key(), unusedKey -> new ArrayList<>()).add(new KeyEntry(receipt, call.payload()));
+        entriesByKey
+                .computeIfAbsent(call.key(), unusedKey -> new ArrayList<>())
+                .add(new KeyEntry(receipt, call.payload()));
     }
 
     /** Status 200. */
     void checkOutcome(Call call, Outcome outcome) {
-        context.coverage().incrementCount("durable_answers_" + outcome.status().name().toLowerCase(Locale.ROOT));
+        context.coverage()
+                .incrementCount("durable_answers_" + outcome.status().name().toLowerCase(Locale.ROOT));
         EntryLeaf leaf = outcome.receipt().leaf();
         boolean isKeysEntry = listEntries(call.key()).stream()
                 .anyMatch(entry -> isSameReceipt(entry.receipt(), outcome.receipt())
-                        && (call.kind() != Request.Kind.SUBMIT || entry.payload().equals(call.payload())));
+                        && (call.kind() != Request.Kind.SUBMIT
+                                || entry.payload().equals(call.payload())));
         boolean isTrue = switch (outcome.status()) {
             case FINAL -> isKeysEntry && leaf.kind() == EntryKind.INSTRUCTION;
             case CANCELLED -> isKeysEntry && leaf.kind() == EntryKind.CANCELLATION && !leaf.isExpiry();
             case EXPIRED -> isKeysEntry && leaf.isExpiry();
             case UNDELIVERABLE -> isKeysEntry && leaf.kind() == EntryKind.UNDELIVERABLE;
-            case REVOKED -> revocation != null
-                    && isSameReceipt(revocation, outcome.receipt())
-                    && findRetainedEntry(call.key(), getNewestBlockMillis()) == null;
+            case REVOKED ->
+                revocation != null
+                        && isSameReceipt(revocation, outcome.receipt())
+                        && findRetainedEntry(call.key(), getNewestBlockMillis()) == null;
             case CONFLICT -> false;
         };
         check(isTrue, "durable_true_answer", () -> call + " has status=" + outcome.status() + " with " + leaf);
@@ -147,17 +159,20 @@ final class PaymentChecker {
             case KeyConflictException unused -> {
                 answer = "conflict";
                 isTrue = revocation != null
-                        || listEntries(call.key()).stream().anyMatch(entry -> !entry.payload().equals(call.payload()));
+                        || listEntries(call.key()).stream()
+                                .anyMatch(entry -> !entry.payload().equals(call.payload()));
             }
             case AmbiguousKeyException unused -> {
                 answer = "ambiguous";
                 isTrue = mayHideEntries && (mayLackRows || revocation != null);
             }
-            case ClientException error when error.getCode() == ErrorCode.PRUNED -> {
+            case ClientException error
+            when error.getCode() == ErrorCode.PRUNED -> {
                 answer = "pruned";
                 isTrue = mayHideEntries;
             }
-            case ClientException error when error.getCode() == ErrorCode.NOT_FOUND -> {
+            case ClientException error
+            when error.getCode() == ErrorCode.NOT_FOUND -> {
                 answer = "not_found";
                 boolean isForgotten = !listEntries(call.key()).isEmpty()
                         ? findRetainedEntry(call.key(), getNewestBlockMillis()) == null
@@ -191,12 +206,16 @@ final class PaymentChecker {
     @Nullable
     String findUndecidedKey() {
         return causes.isEmpty() && revocation == null
-                ? acceptedKeys.stream().filter(key -> listEntries(key).isEmpty()).findFirst().orElse(null)
+                ? acceptedKeys.stream()
+                        .filter(key -> listEntries(key).isEmpty())
+                        .findFirst()
+                        .orElse(null)
                 : null;
     }
 
     private boolean isRequested(Receipt receipt, Call call) {
-        boolean isLate = call.deadline() != null && getBlockMillis(receipt) > call.deadline().toEpochMilli();
+        boolean isLate = call.deadline() != null
+                && getBlockMillis(receipt) > call.deadline().toEpochMilli();
         if (receipt.leaf().kind() == EntryKind.INSTRUCTION) {
             return !isLate && receipt.leaf().payloadDigest().equals(EntryLeaf.computePayloadDigest(call.payload()));
         }

@@ -1,32 +1,33 @@
 package org.nauset.lab.simulation.durable;
 
 import java.util.ArrayList;
-import org.nauset.protocol.block.BlockHeader;
-import org.nauset.gateway.internal.cluster.ClientClusterChannel;
-import org.nauset.gateway.internal.port.ClusterChannel;
-import org.nauset.lab.simulation.crypto.ClusterKeys;
-import org.nauset.gateway.internal.port.ClusterPort;
-import org.nauset.protocol.genesis.Committee;
-import java.util.concurrent.CompletableFuture;
-import org.nauset.gateway.DurableStatus;
-import org.nauset.lab.simulation.engine.EventScheduler;
-import org.nauset.gateway.internal.port.GatewayClock;
-import org.nauset.client.gateway.GatewaySettings;
-import org.nauset.gateway.internal.session.GatewayStateMachine;
-import org.nauset.gateway.internal.session.InstanceContext;
-import org.nauset.lab.simulation.engine.InvariantViolation;
-import org.nauset.gateway.internal.journal.JournalContext;
 import java.util.List;
 import java.util.Locale;
-import org.nauset.gateway.internal.journal.MemoryJournalPort;
-import org.jspecify.annotations.Nullable;
-import org.nauset.gateway.DurableStatus.Phase;
-import org.nauset.protocol.block.Receipt;
-import org.nauset.gateway.internal.session.Request;
-import org.nauset.client.gateway.SessionChannel;
-import org.nauset.lab.simulation.engine.SimulationContext;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.SessionChannel;
+import org.nauset.gateway.DurableStatus;
+import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.cluster.ClientClusterChannel;
+import org.nauset.gateway.internal.journal.JournalContext;
+import org.nauset.gateway.internal.journal.MemoryJournalPort;
 import org.nauset.gateway.internal.migration.VerifiedHistory;
+import org.nauset.gateway.internal.port.ClusterChannel;
+import org.nauset.gateway.internal.port.ClusterPort;
+import org.nauset.gateway.internal.port.GatewayClock;
+import org.nauset.gateway.internal.session.GatewayStateMachine;
+import org.nauset.gateway.internal.session.InstanceContext;
+import org.nauset.gateway.internal.session.Request;
+import org.nauset.lab.simulation.crypto.ClusterKeys;
+import org.nauset.lab.simulation.engine.EventScheduler;
+import org.nauset.lab.simulation.engine.InvariantViolation;
+import org.nauset.lab.simulation.engine.SimulationContext;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.genesis.Committee;
+
 /** One machine that runs successive processes of the production state machine, client and journal checks. */
 final class SimulatedInstance implements ClusterPort, GatewayClock {
     /** A simulated durable gateway's key has no entry of an earlier format. */
@@ -196,7 +197,7 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
             return;
         }
         boolean isFirstStep = machine == null;
-GatewayStateMachine running = machine == null ? createMachine(site) : machine;
+        GatewayStateMachine running = machine == null ? createMachine(site) : machine;
         machine = running;
         Phase previousPhase = running.getStatus().phase();
         try {
@@ -211,7 +212,8 @@ GatewayStateMachine running = machine == null ? createMachine(site) : machine;
         requests.clear();
         DurableStatus status = running.getStatus();
         if (status.phase() != previousPhase) {
-            context.coverage().incrementCount("durable_phase_" + status.phase().name().toLowerCase(Locale.ROOT));
+            context.coverage()
+                    .incrementCount("durable_phase_" + status.phase().name().toLowerCase(Locale.ROOT));
             traceEvent(status::toString);
         }
     }

@@ -43,12 +43,14 @@ public final class SimulatedPorts implements GatewayPorts {
     private ValidatorDirectory directory;
     private final long clockOffsetMillis;
 
-    public SimulatedPorts(SimulationContext context,
+    public SimulatedPorts(
+            SimulationContext context,
             ClusterKeys keys,
             ChangeChecker changes,
             List<ClientApi> validators,
             ClientIdentity identity,
-            UnaryOperator<Envelope> signer, double hostileLinkProbability) {
+            UnaryOperator<Envelope> signer,
+            double hostileLinkProbability) {
         this.context = context;
         this.keys = keys;
         this.changes = changes;

@@ -31,7 +31,9 @@ public final class Workload {
     /** @param memberKeys the keys of the newest committee, by member index */
     public Workload(
             SimulationContext context,
-            ClusterKeys keys, int gatewayCount, LedgerChecker ledger,
+            ClusterKeys keys,
+            int gatewayCount,
+            LedgerChecker ledger,
             IntFunction<@Nullable SigningKey> memberKeys,
             List<ClientApi> validators) {
         this.context = context;

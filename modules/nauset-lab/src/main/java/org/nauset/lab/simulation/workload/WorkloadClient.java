@@ -85,7 +85,14 @@ final class WorkloadClient {
         application = !isGateway || hasSessionTraffic
                 ? null
                 : new SimulatedApplication(
-                        new SimulatedPorts(context, keys, changes, validators, identity, this::signForGateway, /* hostileLinkProbability= */ 0.25),
+                        new SimulatedPorts(
+                                context,
+                                keys,
+                                changes,
+                                validators,
+                                identity,
+                                this::signForGateway,
+                                /* hostileLinkProbability= */ 0.25),
                         settings,
                         model);
     }

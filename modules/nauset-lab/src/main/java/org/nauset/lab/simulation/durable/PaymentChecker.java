@@ -156,13 +156,13 @@ final class PaymentChecker {
         boolean mayHideEntries = causes.contains(Cause.PRUNING) || causes.contains(Cause.SECOND_SECRET);
         boolean mayLackRows = causes.contains(Cause.STALE_JOURNAL);
         switch (refusal) {
-            case KeyConflictException unused -> {
+            case KeyConflictException _ -> {
                 answer = "conflict";
                 isTrue = revocation != null
                         || listEntries(call.key()).stream()
                                 .anyMatch(entry -> !entry.payload().equals(call.payload()));
             }
-            case AmbiguousKeyException unused -> {
+            case AmbiguousKeyException _ -> {
                 answer = "ambiguous";
                 isTrue = mayHideEntries && (mayLackRows || revocation != null);
             }

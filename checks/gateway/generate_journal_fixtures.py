@@ -6,7 +6,6 @@ Each payload is "pay " and its key. backup.sql has only the key "early". journal
 pending rows and an unfinished fence. receipts.jsonl continues until those are decided, and omits untagged cancellations.
 """
 
-import json
 import shutil
 import signal
 import subprocess

@@ -1,5 +1,7 @@
 # Lost keys with an equal payload blocked the journal
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the clients' records, on real processes. It was never released.
 
 **Symptom.** A journal on PostgreSQL lost 5,000 keys with one payload. Of 100 new keys with that payload, none was decided in 47 s, and other requests got 503.

@@ -1,5 +1,7 @@
 # Before protocol version 3, a failback missed a fence that covered only requested cancellations
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed [the previous fix](bug-failback-takes-another-keys-receipt.md), on real processes.
 
 **Symptom.** Callers cancelled the oldest keys of a cut-off journal, and a stale copy replaced it. After a failback, an unsigned key with an equal

@@ -1,5 +1,7 @@
 # A failback below another copy's marker paid a key twice after pruning
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** the fixer (a model), who reread the argument for [sealing a fence](bug-pruned-fence-refuses-keys.md). It was shown on a fake cluster, not on real processes, and was never released.
 
 **Symptom.** Journal A had a pending key. An older copy B recorded its marker and was killed. A resumed, paid the key, and was killed before its own marker was final.

@@ -1,5 +1,7 @@
 # Before protocol version 3, a failback answered `cancelled` for a paid key
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the clients, on real processes.
 
 **Symptom.** A cut-off gateway accepted a `PUT` and a `DELETE`. A stale replica was promoted, and paid the repeated `PUT`. After a failback, the

@@ -1,5 +1,7 @@
 # Before protocol version 3, a failback gave a key another key's receipt
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed the gateway's fixes, on real processes.
 
 **Symptom.** A cut-off journal had more pending rows than the next fence covered, and its replacement used their numbers. After a failback,

@@ -1,5 +1,7 @@
 # A fence waited for lookups of receipts that it already had
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** a repeated run of the test suite on a busy machine, after one unexplained failure in CI.
 
 **Symptom.** `PostgresGatewayTest.sessionTagRevealsALostSessionThatTheValidatorsConceal` timed out with an instance in `recovering`.

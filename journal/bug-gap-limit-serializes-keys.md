@@ -1,5 +1,7 @@
 # At its member's limit of gaps, a durable gateway paid 3 keys per second
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed the [tags of all keys](bug-lost-key-other-payload.md), on real processes. It was never released.
 
 **Symptom.** Of 300 keys, 145 were pending after 50 s, and new keys got 429. Release 0.2.0 took 0.6 s.

@@ -1,5 +1,7 @@
 # K2: a cancelled key paid after a journal restore
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by.** It was a documented limit; an independent tester (a model) reproduced it on real processes.
 
 **How it showed.** A key got `cancelled`, the journal was restored, and a repeated `PUT` got `final`. An expired key that was repeated

@@ -1,5 +1,7 @@
 # K2: a journal that was rolled back in place paid a key twice
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by.** It was a documented limit; an independent tester (a model) reproduced it on real processes.
 
 **How it showed.** A cut-off validator held two instructions, the journal returned to a snapshot, and the retry got a new number. The

@@ -1,5 +1,7 @@
 # K3: after a journal loss, a new key got another key's receipt
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by.** It was a documented limit; an independent tester (a model) reproduced it on real processes.
 
 **How it showed.** Two standing orders had equal payloads. After a restore, the second got the first's receipt and was never paid.

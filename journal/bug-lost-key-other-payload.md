@@ -1,5 +1,7 @@
 # After a journal loss, a key with another payload was paid again
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** two independent testers (models), one of the clients and one of the record of requests, on real processes.
 
 **Symptom.** A key was paid, the journal was restored, and the caller repeated the key with a trailing line feed. It was paid again instead of

@@ -1,5 +1,7 @@
 # With validators of 0.2.0, a gateway that was killed during a long fence never started again
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed the [marker](bug-two-journals-without-tags.md), on real processes. It was never released.
 
 **Symptom.** Every discovery timed out with `missingReceiptCount=16`, at a round trip of 10 ms.

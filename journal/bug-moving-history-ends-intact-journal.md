@@ -1,5 +1,7 @@
 # An intact journal stopped if its rows became final during the discovery
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the clients, on real processes, in 4 of 56 gateways. It was never released.
 
 **Symptom.** One receipt was pruned in a partition. The session restarted while the other rows became final, and the journal then counted as stale for good.

@@ -1,5 +1,7 @@
 # A failback after pruning paid twice if the journal's start had been cut off
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed [the fix that caused it](bug-pruned-fence-refuses-keys.md), on real processes. It was never released.
 
 **Symptom.** A journal with a backlog was cut off during its fence. An older copy paid two keys, which were pruned. After a failback, both were paid again.

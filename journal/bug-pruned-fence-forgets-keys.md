@@ -1,5 +1,7 @@
 # A journal that was killed during its fence forgot its pending keys after pruning
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the [marker](bug-pruned-fence-refuses-keys.md). It was never released.
 
 **Symptom.** With `sequence_window` = 256, an instance with 100 accepted keys was killed during its next start. After pruning, `GET` answered 404 for all 100, and

@@ -1,5 +1,7 @@
 # A journal that was killed during its fence refused new keys after pruning (partly open)
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** the fixer (a model) of [the skip](bug-pruned-skip-pays-twice.md).
 
 **Symptom.** An instance stopped between its fence's commit and its receipts, and stayed down until they were pruned. New keys then got 422 for the key retention.

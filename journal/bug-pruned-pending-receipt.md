@@ -1,5 +1,7 @@
 # One pruned receipt made an intact journal unusable
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by.** An independent tester (a model) of the durable gateway, on real processes.
 
 **How it showed.** The service was stopped with a pending key, the validators pruned its receipt, and every start exited with 1.

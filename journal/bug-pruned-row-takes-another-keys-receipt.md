@@ -1,5 +1,7 @@
 # A row that had counted as pruned could take another key's receipt
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** the gateway's fixer (a model), from a tester's lead. It was never released.
 
 **Symptom.** In a test with the fake cluster, a key that was never signed became `final` once a validator served the receipts up to a pruned revocation.

@@ -1,5 +1,7 @@
 # The skip of pruned receipts paid a key twice
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the clients and connectors. Its report and script were lost, so the fixer (a model)
 reconstructed the case from the find's name. It was never released.
 

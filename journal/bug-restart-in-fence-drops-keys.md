@@ -1,5 +1,7 @@
 # A restart during a fence dropped the pending keys of an intact journal
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the operator's tools, on real processes. It was never released.
 
 **Symptom.** A journal of 0.2.0 had a requested cancellation. The upgraded gateway was stopped during its first fence. The next start

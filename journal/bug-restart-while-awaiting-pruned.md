@@ -1,5 +1,7 @@
 # A stop during the wait for `PRUNED` made an intact journal unusable
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the durable gateway's fixes.
 
 **Symptom.** With a pruned pending receipt and one validator down, SIGTERM in the first 15 s left a journal with which every start exited.

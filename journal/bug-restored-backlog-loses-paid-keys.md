@@ -1,5 +1,7 @@
 # A restored backlog lost the receipts of its paid keys
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed [the fix that caused it](bug-failback-takes-another-keys-receipt.md), on real processes. It was never released.
 
 **Symptom.** Before protocol version 3, a backup had 1,500 pending keys, of which the instance then cancelled one and paid the rest. After the restore, 1,369 paid keys got 404 and 422.

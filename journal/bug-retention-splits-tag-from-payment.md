@@ -1,5 +1,7 @@
 # The key retention removed a lost key's tag before its payment
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) that reviewed the [tags of all keys](bug-lost-key-other-payload.md), on real processes. It was never released.
 
 **Symptom.** One retention after a restore, new keys with a lost key's payload got 422, and the payload's reference got that key's receipt.

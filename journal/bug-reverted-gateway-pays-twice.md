@@ -1,5 +1,7 @@
 # After a return to release 0.2.0, a restore paid its keys again
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the operator's tools, on real processes. It was never released.
 
 **Symptom.** A gateway was upgraded, reverted with its earlier backup, and upgraded again. After a restore, a retry with other bytes, or of an expired key, was paid.

@@ -1,5 +1,7 @@
 # A revoked gateway with a stale journal exited with BEYOND_WINDOW
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the clients' records, on real processes. It was never released.
 
 **Symptom.** With `sequence_window` = 16,384 and a first receipt that took over 1 s, `nauset gateway serve` exited with 1. The next start worked.

@@ -1,5 +1,7 @@
 # A return to an abandoned journal paid its backlog twice
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by.** The author of the short fence (a model), by reading, and an independent tester (a model) on real processes. It was never
 released.
 

@@ -1,5 +1,7 @@
 # Two journals that started together before protocol version 3 could pay a key twice
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** the fixer (a model) of [K2](bug-k2-cancelled-key-pays.md), by reading. A test with the fake cluster showed it.
 
 **Symptom.** Two instances with different journals and one gateway key both became active, and gave one key different numbers. Or one

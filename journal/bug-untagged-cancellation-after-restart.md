@@ -1,5 +1,7 @@
 # A cancellation lacked its tag in protocol version 3
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by.** An independent tester (a model) who reviewed the gateway's fixes, on real processes.
 
 **How it showed.** An instance without an epoch file restarted during an outage and got a `DELETE`. After a restore, the cancelled key paid.

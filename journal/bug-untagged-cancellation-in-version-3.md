@@ -1,5 +1,7 @@
 # A key that was cancelled during the activation paid after a journal loss
 
+**Replaced** by [gateway sessions](gateway-sessions.md), except for reading the entries of earlier releases.
+
 **Found by** an independent tester (a model) of the clients, on real processes. It was never released.
 
 **Symptom.** A `DELETE` was in flight while protocol version 3 was activated, and won. After a restore, the repeated `PUT` paid. So did a key that

@@ -1,5 +1,7 @@
 # The durable gateway
 
+**Partly replaced** by [gateway sessions](gateway-sessions.md): the sections on exactly once and on a stale journal.
+
 ## Problem
 
 In a prototype run, a correct gateway and settlement reader needed 162 lines of Java, and a standby with a stale journal still paid twice.

@@ -44,6 +44,29 @@ class ArchitectureTest {
     }
 
     @Test
+    void gatewayStateMachineUsesOnlyItsPorts() {
+        noClasses()
+                .that()
+                .resideInAPackage("org.nauset.gateway.internal.session")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.sql..",
+                        "java.net..",
+                        "java.io..",
+                        "java.security..",
+                        "..gateway.internal.journal..",
+                        "..gateway.internal.store..",
+                        "..gateway.internal.cluster..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, System.class)
+                .orShould()
+                .accessTargetWhere(describeAccess("a clock or an executor", ".*\\.(now|\\w+Async)\\(.*"))
+                .check(CLASSES);
+    }
+
+    @Test
     void modulesDependOnlyDownward() {
         layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()

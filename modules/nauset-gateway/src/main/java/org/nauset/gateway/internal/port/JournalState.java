@@ -7,7 +7,7 @@ import org.nauset.protocol.block.Receipt;
  * The journal's counters.
  *
  * @param nextOrdinal every receipt below it is recorded or skipped
- * @param sessionNumber the session in which the pending rows are numbered; 0 before the first
+ * @param sessionNumber the session in which the pending rows are numbered; 0 before the first, or if the journal may lack some of its keys
  * @param nextSequence that session has signed neither this number nor a higher one
  * @param skippedEntries the pruned entries since the journal's last session start, with the first one's ordinal. The next
  *     session start shows whether they may hold a key.

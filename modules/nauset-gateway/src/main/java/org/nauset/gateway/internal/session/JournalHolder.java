@@ -178,6 +178,7 @@ final class JournalHolder implements AutoCloseable {
         RequestDigest requestDigest = new RequestDigest(leaf.attributes().getRequestDigest());
         PendingKey pending = table.findKey(requestDigest.getKeyDigest());
         if (state == SessionState.OPEN && (pending == null || pending.row.sequence() != leaf.sequence())) {
+            records.markSessionShared();
             endSession("a copy of this process has used sequence=" + leaf.sequence() + " for another key");
         }
         records.recordOutcome(receipt, requestDigest, /* isNewestOfKey= */ state == SessionState.OPEN);
@@ -195,9 +196,12 @@ final class JournalHolder implements AutoCloseable {
 
     /** Returns whether the clocks show a suspension, after which this instance signs only in a new session. */
     private boolean checkSuspension() {
-        String suspension = suspensionDetector.detectSuspension();
+        SuspensionDetector.Suspension suspension = suspensionDetector.detectSuspension();
         if (suspension != null && !state.isRevoked()) {
-            endSession(suspension);
+            if (suspension.mayBeLate() && state == SessionState.OPEN) {
+                records.markSessionShared();
+            }
+            endSession(suspension.description());
         }
         return suspension != null;
     }

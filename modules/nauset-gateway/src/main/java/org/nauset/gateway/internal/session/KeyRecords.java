@@ -141,6 +141,11 @@ final class KeyRecords {
         nextSequence = start.firstSequence() + table.getCount();
     }
 
+    /** A copy of this process may have used the session's numbers for keys that the journal lacks, so they account for no pruned entry. */
+    void markSessionShared() {
+        sessionNumber = 0;
+    }
+
     /** No entry follows a revocation, so it decides every row that remains. */
     void recordRevocation(Receipt receipt) throws JournalException {
         if (skippedEntries != null) {

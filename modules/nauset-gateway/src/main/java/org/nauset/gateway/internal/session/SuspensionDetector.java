@@ -9,6 +9,9 @@ final class SuspensionDetector {
     /** A resumed machine's monotonic clock may continue where it stopped, while its wall clock is set. */
     static final long MAX_CLOCK_STEP_MILLIS = 1_000;
 
+    /** @param mayBeLate true if the process may have resumed earlier, because only its wall clock shows it, once that is set */
+    record Suspension(String description, boolean mayBeLate) {}
+
     private final GatewayClock clock;
     private long lastMonotonicMillis;
     private long lastWallMillis;
@@ -19,18 +22,20 @@ final class SuspensionDetector {
         lastWallMillis = clock.getWallMillis();
     }
 
-    /** Describes a suspension since the last call, or returns null if the clocks show none. */
+    /** Returns a suspension since the last call, or null if the clocks show none. */
     @Nullable
-    String detectSuspension() {
+    Suspension detectSuspension() {
         long monotonicElapsedMillis = clock.getMonotonicMillis() - lastMonotonicMillis;
         long wallElapsedMillis = clock.getWallMillis() - lastWallMillis;
         lastMonotonicMillis += monotonicElapsedMillis;
         lastWallMillis += wallElapsedMillis;
-        if (monotonicElapsedMillis <= MAX_CHECK_INTERVAL_MILLIS
-                && Math.abs(wallElapsedMillis - monotonicElapsedMillis) <= MAX_CLOCK_STEP_MILLIS) {
+        boolean hasClockStep = Math.abs(wallElapsedMillis - monotonicElapsedMillis) > MAX_CLOCK_STEP_MILLIS;
+        if (monotonicElapsedMillis <= MAX_CHECK_INTERVAL_MILLIS && !hasClockStep) {
             return null;
         }
-        return "the process may have been suspended: monotonic_elapsed_millis=" + monotonicElapsedMillis
-                + ", wall_elapsed_millis=" + wallElapsedMillis;
+        return new Suspension(
+                "the process may have been suspended: monotonic_elapsed_millis=" + monotonicElapsedMillis
+                        + ", wall_elapsed_millis=" + wallElapsedMillis,
+                /* mayBeLate= */ hasClockStep);
     }
 }

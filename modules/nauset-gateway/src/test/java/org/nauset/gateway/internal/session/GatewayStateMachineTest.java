@@ -433,6 +433,19 @@ class GatewayStateMachineTest {
     }
 
     @Test
+    void resumedSnapshotWhoseClockIsSetLateAttributesNoPrunedReceiptToItsRows() {
+        first.openSession();
+        ledger.orderRow(ScriptedInstance.createRow("paid by the original", "pay", 0));
+        first.submit("new", "pay");
+        first.wallOffsetMillis = 60_000;
+
+        first.skipReceipts();
+        first.openSession();
+
+        assertFailure(first.submit("paid by the original", "pay"), AmbiguousKeyException.class);
+    }
+
+    @Test
     void resumedSnapshotDoesNotUseTheSessionThatItHadAttempted() {
         ledger.orderSession(first.attemptSession());
         first.wallOffsetMillis = 60_000;

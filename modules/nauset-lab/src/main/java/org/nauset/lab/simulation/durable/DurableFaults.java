@@ -88,8 +88,10 @@ final class DurableFaults {
                 instance.network.setLoss(drawLoss());
                 scheduleEnd(instance);
             }
-            case CLOCK_STEP ->
+            case CLOCK_STEP -> {
+                checker.recordCause(Cause.CLOCK_STEP);
                 instance.setWallOffsetMillis(random.drawLogUniform(100, 1L << 32) * random.drawOneOf(-1, 1));
+            }
             case RELEASED_ENVELOPES -> access.releaseEnvelopes();
             case DATABASE_DISCONNECTION -> database.endConnection();
             case FAILED_COMMIT -> {

@@ -41,6 +41,8 @@ final class PaymentChecker {
         SECOND_JOURNAL,
         SECOND_SECRET,
         FAILED_COMMIT,
+        /** It looks like the resumption of a memory snapshot, which lacks rows. */
+        CLOCK_STEP,
         PRUNING
     }
 
@@ -164,7 +166,7 @@ final class PaymentChecker {
             }
             case AmbiguousKeyException _ -> {
                 answer = "ambiguous";
-                isTrue = mayHideEntries && (mayLackRows || revocation != null);
+                isTrue = mayHideEntries && (mayLackRows || causes.contains(Cause.CLOCK_STEP) || revocation != null);
             }
             case ClientException error
             when error.getCode() == ErrorCode.PRUNED -> {

@@ -44,8 +44,7 @@ final class KeyRecords {
 
     /** The block time of the last receipt. */
     private long receiptMillis;
-    /** Until the journal is compared with the order, a pending row may depend on an old outcome of an earlier format. */
-    private boolean mayRemoveOutcomes;
+    
 
     KeyRecords(InstanceContext context, HeldJournal journal, PendingTable table) {
         this.context = context;
@@ -135,7 +134,6 @@ final class KeyRecords {
             skippedEntries = null;
         }
         removeEarlierKeys();
-        mayRemoveOutcomes = true;
         sessionNumber = start.sessionId().number();
         table.renumberRows(start.firstSequence());
         nextSequence = start.firstSequence() + table.getCount();
@@ -153,7 +151,6 @@ final class KeyRecords {
             skippedEntries = null;
         }
         removeEarlierKeys();
-        mayRemoveOutcomes = true;
         revocation = receipt;
         for (PendingKey pending : table.listKeys()) {
             decideRow(pending, receipt);
@@ -211,9 +208,7 @@ final class KeyRecords {
         table.writeChanges(journal);
         if (!unwrittenOutcomes.isEmpty()) {
             journal.putOutcomes(List.copyOf(unwrittenOutcomes.values()));
-            if (mayRemoveOutcomes) {
-                journal.removeExpiredOutcomes(computeRetentionStartMillis(), 2 * unwrittenOutcomes.size());
-            }
+            journal.removeExpiredOutcomes(computeRetentionStartMillis(), 2 * unwrittenOutcomes.size());
             unwrittenOutcomes.clear();
         }
     }

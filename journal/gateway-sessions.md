@@ -65,7 +65,8 @@ at seeds 2, 1 and 27. It does not cover SQL, the migration, entries without a se
 | An instruction that awaited its batch when its session ended was resent for ever, and blocked its number in the next session | One of the first 600 seeds | The batch is closed before its envelopes are released |
 | A recovering holder whose sessions became final, but whose receipts never arrived, was never replaced | A wrong guess at the cause of two other seeds | Its height stops after a timeout that exceeds a search for retained receipts |
 | A restart cancelled an accepted payload by the limit of an early epoch | An independent tester (a model), by reading | Limits apply only in an open session |
-| A replay removed the expired version 3 outcome that decided a pending row, which was signed again | The same | Nothing expires before a session has started |
+| A replay removed the expired version 3 outcome that decided a pending row, which was signed again | The same | Nothing expires while converted rows await their first session |
 
 Those two seeds had two stopped validators of seven, and two more that ignored the gateway. That exceeds f, and only a quorum can show where pruned
-receipts end, so durable gateways get no such links in addition to the fault budget.
+receipts end, so durable gateways get no such links in addition to the fault budget. The checker was also wrong once: it allowed the
+documented exit for a database error at the start only in a process's first step, although a process can first wait for the cluster's protocol version.

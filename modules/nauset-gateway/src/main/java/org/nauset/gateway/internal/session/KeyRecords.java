@@ -44,7 +44,6 @@ final class KeyRecords {
 
     /** The block time of the last receipt. */
     private long receiptMillis;
-    
 
     KeyRecords(InstanceContext context, HeldJournal journal, PendingTable table) {
         this.context = context;

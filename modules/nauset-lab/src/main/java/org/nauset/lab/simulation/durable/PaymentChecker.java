@@ -192,10 +192,10 @@ final class PaymentChecker {
         return true;
     }
 
-    /** An instance may exit only for an instance with another journal, or if its database fails in its first step. */
-    void checkExit(IllegalStateException exit, boolean isFirstStep) {
+    /** An instance may exit only for an instance with another journal, or if its database fails before it has been a standby or a holder. */
+    void checkExit(IllegalStateException exit, boolean isStarting) {
         boolean isJustified = exit.getCause() instanceof JournalException
-                ? isFirstStep && causes.contains(Cause.FAILED_COMMIT)
+                ? isStarting && causes.contains(Cause.FAILED_COMMIT)
                 : causes.contains(Cause.SECOND_JOURNAL)
                         && String.valueOf(exit.getMessage()).contains("another process has used the gateway key");
         if (!isJustified) {

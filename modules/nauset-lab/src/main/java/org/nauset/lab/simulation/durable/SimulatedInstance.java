@@ -64,6 +64,8 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
     private long wallOffsetMillis;
     private long nextStepMicros = Long.MAX_VALUE;
     private boolean isFrozen;
+    /** Whether the process has yet to leave its first phase. */
+    private boolean isStarting;
 
     SimulatedInstance(String name, GatewayAccess access, GatewaySettings settings, PaymentChecker checker) {
         this.name = name;
@@ -196,7 +198,7 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
         if (isFrozen) {
             return;
         }
-        boolean isFirstStep = machine == null;
+        isStarting |= machine == null;
         GatewayStateMachine running = machine == null ? createMachine(site) : machine;
         machine = running;
         Phase previousPhase = running.getStatus().phase();
@@ -205,13 +207,14 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
                 wakeUp();
             }
         } catch (IllegalStateException exit) {
-            checker.checkExit(exit, isFirstStep);
+            checker.checkExit(exit, isStarting);
             restartProcess(site);
             return;
         }
         requests.clear();
         DurableStatus status = running.getStatus();
         if (status.phase() != previousPhase) {
+            isStarting = false;
             context.coverage()
                     .incrementCount("durable_phase_" + status.phase().name().toLowerCase(Locale.ROOT));
             traceEvent(status::toString);

@@ -81,7 +81,10 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     /** The highest claim of any link that all lower numbers are final; -1 until a validator has answered. */
     private long hintedOpenSequence = -1;
 
-    /** True once a lookup has shown that the GatewayStart skips the receipt of an open number. */
+    /** True once a receipt or any link has reported a session, which may have freed numbers below hintedOpenSequence. */
+private boolean mayHaveSessions;
+
+/** True once a lookup has shown that the GatewayStart skips the receipt of an open number. */
     private boolean hasSkippedReceipt;
 
     /** True from a review, which looks up a few late numbers, until one is found. All others are then looked up too. */
@@ -158,7 +161,8 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
         super.handleStatus(validatorIndex, status);
         if (status != null) {
-            raiseStreamOrdinal(status.getSessionNumber());
+            mayHaveSessions |= status.getSessionNumber() != 0;
+raiseStreamOrdinal(status.getSessionNumber());
         }
         boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
@@ -224,8 +228,10 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
 
     @Override
     public void handleFailedLookup(long sequence, ClientException error) {
-        if (sequence >= firstSequence && deferredRequests.containsKey(sequence)) {
-            lookups.retryElsewhere(sequence);
+        if (error.getCode() == ErrorCode.NOT_FOUND && mayHaveSessions && sequence < hintedOpenSequence) {
+            lookups.addSuspectedGap(sequence);
+        }
+        if (sequence >= firstSequence && deferredRequests.containsKey(sequence)) { lookups.retryElsewhere(sequence);
             return;
         }
         boolean isContradiction = error.getCode() == ErrorCode.NOT_FOUND
@@ -425,6 +431,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
 
     /** Each open number below the session's first is a freed gap, unless its receipt precedes the stream. */
     private void handleSessionStart(long lowestOpenSequence) {
+mayHaveSessions = true;
 
         hintedOpenSequence = Math.max(hintedOpenSequence, lowestOpenSequence);
         if (sorter != null) {

@@ -20,7 +20,10 @@ final class LookupConnection implements GatewayConnection.Listener {
 
         void handleError(int validatorIndex, long sequence, ClientException error);
 
-        /** Follows the other calls. */
+        /** NOT_FOUND, from a validator that had reported that the number can no longer become final. */
+void handlePermanentDenial(int validatorIndex, long sequence, ClientException error);
+
+/** Follows the other calls. */
         void handleEvent();
     }
 
@@ -30,31 +33,40 @@ final class LookupConnection implements GatewayConnection.Listener {
     private final Listener listener;
     private final GatewayConnection connection;
     private final Set<Long> openSequences = new LinkedHashSet<>();
-    private boolean isReady;
+    /** Those of openSequences that wait for a status. */
+ private final Set<Long> waitingSequences = new LinkedHashSet<>();
+
+ private @Nullable GatewayStatus status;
     private boolean isClosed;
     private long requestMillis;
 
-    /** @param revocationOrdinal unless -1, requests wait until the validator has reported this entry, so that a denial is permanent */
-    LookupConnection(GatewayPorts ports, int validatorIndex, long revocationOrdinal, Listener listener) {
+    /** @param revocationOrdinal that of the gateway's revocation, or -1 */
+LookupConnection(GatewayPorts ports, int validatorIndex, long revocationOrdinal, Listener listener) {
         this.ports = ports;
         this.validatorIndex = validatorIndex;
         this.revocationOrdinal = revocationOrdinal;
         this.listener = listener;
         connection = ports.openConnection(validatorIndex, this);
-        isReady = revocationOrdinal < 0;
-        if (!isReady) {
-            connection.requestStatus();
         }
-    }
 
-    /** Returns false if the connection has its maximum of open requests. */
-    boolean tryRequestReceipt(long sequence) {
-        if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
+    /**
+     * Returns false if the connection has its maximum of open requests.
+     *
+     * @param needsPermanentDenial if true, the request is sent only after the validator has reported that the number can no longer become final
+     */
+    boolean tryRequestReceipt(long sequence, boolean needsPermanentDenial) {
+if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
             return false;
         }
         requestMillis = ports.getMillis();
-        if (openSequences.add(sequence) && isReady) {
+        if (!openSequences.add(sequence)) {
+            // The open request may precede the status.
+            return !needsPermanentDenial;
+        }
+        if (!needsPermanentDenial || isSequenceClosed(sequence)) {
             sendRequest(sequence);
+        } else if (waitingSequences.add(sequence) && waitingSequences.size() == 1) {
+            connection.requestStatus();
         }
         return true;
     }
@@ -92,13 +104,18 @@ final class LookupConnection implements GatewayConnection.Listener {
     }
 
     @Override
-    public void handleStatus(@Nullable GatewayStatus status) {
-        isReady = status != null && status.getNextOrdinal() > revocationOrdinal;
-        if (isReady) {
-            openSequences.forEach(this::sendRequest);
-        } else {
-            handleFailure(createError("it has not confirmed the revocation"));
+    public void handleStatus(@Nullable GatewayStatus reportedStatus) {
+        status = reportedStatus;
+        List<Long> sequences = List.copyOf(waitingSequences);
+        waitingSequences.clear();
+        for (long sequence : sequences) {
+            if (isSequenceClosed(sequence) && !isClosed) {
+                sendRequest(sequence);
+            } else if (openSequences.remove(sequence)) {
+                listener.handleError(validatorIndex, sequence, createError("sequence=" + sequence + " may still become final"));
+            }
         }
+        listener.handleEvent();
     }
 
     /** The error is no answer about any sequence number, whatever its code. */
@@ -108,7 +125,12 @@ final class LookupConnection implements GatewayConnection.Listener {
         listener.handleEvent();
     }
 
+    private boolean isSequenceClosed(long sequence) {
+        return status != null && (revocationOrdinal >= 0 ? status.getNextOrdinal() > revocationOrdinal : status.getLowestOpenSequence() > sequence);
+    }
+
     private void sendRequest(long sequence) {
+        boolean isDenialPermanent = isSequenceClosed(sequence);
         connection.requestReceipt(
                 sequence,
                 receipt -> {
@@ -118,8 +140,9 @@ final class LookupConnection implements GatewayConnection.Listener {
                 },
                 error -> {
                     openSequences.remove(sequence);
-                    listener.handleError(validatorIndex, sequence, error);
-                    if (error.getCode() == ErrorCode.UNAVAILABLE) {
+                    if (isDenialPermanent && error.getCode() == ErrorCode.NOT_FOUND) { listener.handlePermanentDenial(validatorIndex, sequence, error); } else {
+listener.handleError(validatorIndex, sequence, error); }
+ if (error.getCode() == ErrorCode.UNAVAILABLE) {
                         // The cause may be the connection, so a repeat needs a new one.
                         failRequests(error);
                     }

@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import java.util.HashSet;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,8 +22,8 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Requests the receipts that may precede a gateway's receipt stream, each with a {@link QuorumQuery}. Most numbers are simply not
- * final yet, so a lookup is dropped at its first error, unless a validator has answered PRUNED or the gateway is revoked. Only the
- * event loop uses it.
+ * final yet, so a lookup is dropped at its first error, unless a validator has answered PRUNED, the gateway is revoked, or a
+ * session may have freed the number. Only the event loop uses it.
  */
 final class ReceiptLookups implements LookupConnection.Listener {
     interface Listener {
@@ -34,7 +35,7 @@ final class ReceiptLookups implements LookupConnection.Listener {
         /** {@link ClientException#isPrunedAtQuorum} holds for error. */
         void handlePrunedReceipt(long sequence, ClientException error);
 
-        /** An honest validator that has the gateway's revocation has no entry with this number. */
+        /** An honest validator has no entry with this number, which a revocation or a session has closed. */
         void handleUnusedSequence(long sequence);
 
         /** The validator that gets the gateway's envelopes, or -1. */
@@ -55,13 +56,19 @@ final class ReceiptLookups implements LookupConnection.Listener {
     /** The pause after a query in which too few validators have answered. */
     private static final long RETRY_DELAY_MILLIS = 2000;
 
-    private final GatewayPorts ports;
+    /** The pause after a suspected gap was not one. It limits the handshakes that a liar's status can cause. */
+private static final long GAP_RETRY_DELAY_MILLIS = 20_000;
+
+private final GatewayPorts ports;
     private final Listener listener;
 
     /** The lookups that have not started. Bounded by the instructions in flight. */
     private final Set<Long> queuedSequences = new LinkedHashSet<>();
 
-    private final Map<Long, Lookup> lookupsBySequence = new TreeMap<>();
+    /** The queued or running lookups of {@link #addSuspectedGap}. */
+private final Set<Long> suspectedGaps = new HashSet<>();
+
+private final Map<Long, Lookup> lookupsBySequence = new TreeMap<>();
     private final Map<Integer, LookupConnection> connectionsByIndex = new TreeMap<>();
 
     private ValidatorDirectory directory;
@@ -70,7 +77,8 @@ final class ReceiptLookups implements LookupConnection.Listener {
 
     private int lastFailedIndex = -1;
     private long nextStartMillis;
-    private long orderSeed;
+    private long nextGapProofMillis = Long.MIN_VALUE;
+private long orderSeed;
 
     /** The last query that a quorum has answered with PRUNED, until a receipt arrives or no lookup remains. */
     private @Nullable QuorumQuery<Receipt, Receipt> prunedQuery;
@@ -94,7 +102,16 @@ final class ReceiptLookups implements LookupConnection.Listener {
         }
     }
 
+    /** Asks for f + 1 denials from validators at which the number is no longer open, unless such a lookup has just failed. */
+    void addSuspectedGap(long sequence) {
+        if (ports.getMillis() >= nextGapProofMillis && !lookupsBySequence.containsKey(sequence)) {
+            suspectedGaps.add(sequence);
+            addSequence(sequence);
+        }
+    }
+
     void removeSequence(long sequence) {
+        suspectedGaps.remove(sequence);
         lookupsBySequence.remove(sequence);
         queuedSequences.remove(sequence);
     }
@@ -166,7 +183,23 @@ final class ReceiptLookups implements LookupConnection.Listener {
 
     @Override
     public void handleError(int validatorIndex, long sequence, ClientException error) {
-        Lookup lookup = lookupsBySequence.get(sequence);
+        // Such a denial answers an earlier lookup.
+        if (error.getCode() != ErrorCode.NOT_FOUND || !needsPermanentDenial(sequence)) {
+            recordError(validatorIndex, sequence, error);
+        }
+    }
+
+    @Override
+    public void handlePermanentDenial(int validatorIndex, long sequence, ClientException error) {
+        recordError(validatorIndex, sequence, error);
+    }
+
+    private boolean needsPermanentDenial(long sequence) {
+        return revocationOrdinal >= 0 || suspectedGaps.contains(sequence);
+    }
+
+    private void recordError(int validatorIndex, long sequence, ClientException error) {
+Lookup lookup = lookupsBySequence.get(sequence);
         if (lookup == null) {
             return;
         }
@@ -250,11 +283,11 @@ final class ReceiptLookups implements LookupConnection.Listener {
                     committee,
                     listValidators(),
                     CompletionRule.acceptFirstReply(
-                            revocationOrdinal < 0 ? committee.getQuorumSize() : committee.getFaultBound() + 1),
+                            needsPermanentDenial(sequence) ? committee.getFaultBound() + 1 : committee.getQuorumSize()),
                     SCHEDULE,
                     this,
                     ports::getMillis);
-            needsResult = revocationOrdinal >= 0 || prunedQuery != null;
+            needsResult = needsPermanentDenial(sequence) || prunedQuery != null;
             if (prunedQuery != null) {
                 query.continueSeries(prunedQuery);
             }
@@ -269,14 +302,15 @@ final class ReceiptLookups implements LookupConnection.Listener {
             if (!isActive() || !(query.findResult() instanceof QueryResult.Failure<Receipt> failure)) {
                 return;
             }
-            removeSequence(sequence);
             boolean isAbsent = failure instanceof QueryResult.Absent;
+            boolean isUnused = isAbsent && needsPermanentDenial(sequence);
+            boolean isSuspectedGap = revocationOrdinal < 0 && suspectedGaps.contains(sequence);
+            removeSequence(sequence);
             if (failure.error().isPrunedAtQuorum()) {
                 prunedQuery = query;
                 listener.handlePrunedReceipt(sequence, failure.error());
-            } else if (isAbsent && revocationOrdinal >= 0) {
-                listener.handleUnusedSequence(sequence);
-            } else if (isAbsent || !needsResult) {
+            } else if (isUnused) { listener.handleUnusedSequence(sequence); } else if (isSuspectedGap) {
+ nextGapProofMillis = ports.getMillis() + GAP_RETRY_DELAY_MILLIS; listener.handleFailedLookup(sequence, failure.error()); } else if (isAbsent || !needsResult) {
                 listener.handleFailedLookup(sequence, failure.error());
             } else {
                 queuedSequences.add(sequence);
@@ -294,7 +328,7 @@ final class ReceiptLookups implements LookupConnection.Listener {
                 connection = new LookupConnection(ports, validatorIndex, revocationOrdinal, ReceiptLookups.this);
                 connectionsByIndex.put(validatorIndex, connection);
             }
-            return connection.tryRequestReceipt(sequence);
+            return connection.tryRequestReceipt(sequence, needsPermanentDenial(sequence));
         }
 
         @Override

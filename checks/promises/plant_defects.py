@@ -9,12 +9,13 @@ from itertools import pairwise
 import wire_format as wire
 from check_records import get_genesis_file, read_samples
 from comparison import compare_records
-from reduction import parse_leaf, reduce_lines
+from reduction import parse_entry, reduce_lines
 
 # Field indexes, counting the line type.
 RECEIPT_GATEWAY, RECEIPT_CHECKPOINT, RECEIPT_SEQUENCE, RECEIPT_DIGEST, RECEIPT_PATH = 2, 3, 9, 10, 11
 ENTRY_POSITION, ENTRY_MEMBER, ENTRY_CLIENT, ENTRY_PAYLOAD = 1, 3, 4, 7
 SUBMIT_GATEWAY, SUBMIT_SEQUENCE, SUBMIT_PAYLOAD = 2, 3, 4
+RECEIPT_ATTRIBUTES, ENTRY_ATTRIBUTES = 12, 8
 TIME = 1
 
 PLANTED_DELAY_MICROS = 60_000_000
@@ -94,22 +95,20 @@ def forge_last_block(rows):
     """Alters a payload and recomputes the entry root, so that the record is consistent in itself."""
     block_index = find_rows(rows, "block")[-1]
     rows[-2][ENTRY_PAYLOAD] = flip_last_bit(rows[-2][ENTRY_PAYLOAD])
-    leaves = (
-        parse_leaf(row[1:ENTRY_PAYLOAD], wire.compute_hash(b"payload", b64decode(row[ENTRY_PAYLOAD])))
-        for row in rows[block_index + 1 : -1]
-    )
+    leaves = (parse_entry(row[1:])[0] for row in rows[block_index + 1 : -1])
     checkpoint = b64decode(rows[block_index][1])
     entry_root = wire.compute_entry_root([wire.compute_leaf_digest(leaf) for leaf in leaves])
-    header = wire.HEADER_FORMAT.pack(*wire.decode_header(checkpoint)._replace(entry_root=entry_root))
+    header = wire.encode_header(wire.decode_header(checkpoint)._replace(entry_root=entry_root))
     rows[block_index][1] = b64encode(header + checkpoint[len(header) :]).decode()
 
 
 def replace_signatures(rows):
     """Gives every checkpoint the well-formed signature of the first."""
     indexes = find_rows(rows, "block")
-    signature = b64decode(rows[indexes[0]][1])[wire.HEADER_FORMAT.size :]
+    _, signature = wire.split_checkpoint(b64decode(rows[indexes[0]][1]))
     for index in indexes:
-        rows[index][1] = b64encode(b64decode(rows[index][1])[: wire.HEADER_FORMAT.size] + signature).decode()
+        header, _ = wire.split_checkpoint(b64decode(rows[index][1]))
+        rows[index][1] = b64encode(header + signature).decode()
 
 
 def swap_blocks(rows):
@@ -153,6 +152,7 @@ DEFECTS = [
     ("lost entry", "order", delete_row("entry"), {"merkle_proof", "durable_receipt"}),
     ("duplicated entry", "order", duplicate_row("entry"), {"at_most_once", "authentic_entry"}),
     ("forged entry", "order", alter_field("entry", ENTRY_PAYLOAD), {"merkle_proof", "durable_receipt"}),
+    ("forged request digest", "order", alter_field("entry", ENTRY_ATTRIBUTES), {"merkle_proof", "durable_receipt"}),
     ("forged block", "order", forge_last_block, {"same_blocks", "durable_receipt"}),
     ("forged signatures", "order", replace_signatures, {"checkpoint_signature"}),
     ("lost block", "order", delete_block, {"gapless_order", "durable_receipt"}),
@@ -163,6 +163,7 @@ DEFECTS = [
     ("lost last receipt", "gateways", delete_last_receipt, {"explicit_outcome"}),
     ("duplicated receipt", "gateways", duplicate_row("receipt"), {"at_most_once"}),
     ("forged receipt", "gateways", alter_field("receipt", RECEIPT_DIGEST), {"merkle_proof", "authentic_entry"}),
+    ("forged receipt attributes", "gateways", alter_field("receipt", RECEIPT_ATTRIBUTES), {"merkle_proof"}),
     ("forged path", "gateways", alter_field("receipt", RECEIPT_PATH), {"merkle_proof"}),
     ("payload never sent", "gateways", alter_field("submit", SUBMIT_PAYLOAD), {"authentic_entry"}),
     ("sequence never sent", "gateways", delete_row("submit"), {"authentic_entry"}),

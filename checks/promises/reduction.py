@@ -5,12 +5,13 @@ import json
 import random
 from base64 import b64decode
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 import wire_format as wire
 
 LATENCY_BUCKET_MILLIS = 50
 MAX_P99_MILLIS = 3000
-# A whole checkpoint has 216 bytes, so a reduced record keeps a few and identifies the others by a fingerprint.
+# A whole checkpoint has 281 bytes, so a reduced record keeps a few and identifies the others by a fingerprint.
 KEPT_CHECKPOINT_COUNT = 24
 MAX_EXAMPLE_COUNT = 3
 
@@ -32,12 +33,17 @@ def compute_fingerprint(content):
     return hashlib.sha256(content).hexdigest()[:16]
 
 
-def parse_leaf(fields, payload_digest):
+def parse_leaf(fields: Sequence[str], payload_digest: bytes, attributes_text: str = "") -> wire.Leaf:
     position, kind, member_index, client_id, ordinal, sequence = fields
-    numbers = int(ordinal), int(sequence)
-    return wire.Leaf(
-        int(position), wire.KIND_CODES[kind], int(member_index), b64decode(client_id), *numbers, payload_digest
-    )
+    identity = int(member_index), b64decode(client_id), int(ordinal), int(sequence)
+    return wire.Leaf(int(position), wire.KIND_CODES[kind], *identity, payload_digest, b64decode(attributes_text))
+
+
+def parse_entry(fields: Sequence[str]) -> tuple[wire.Leaf, int]:
+    """Returns the leaf of an entry line, and the size of its payload and attribute items."""
+    payload = b64decode(fields[6])
+    leaf = parse_leaf(fields[:6], wire.compute_hash(b"payload", payload), *fields[7:])
+    return leaf, len(payload) + len(leaf.attributes[1:])
 
 
 def measure_latency(scheduled_micros: int, downtimes: list[tuple[int, int]], arrival_micros: int) -> tuple[int, int]:
@@ -188,7 +194,7 @@ class GatewayReducer(Reducer):
 
     def read_receipt(self, time_micros, gateway_text, checkpoint_index, *fields):
         gateway_index = int(gateway_text)
-        leaf = parse_leaf(fields[:6], b64decode(fields[6]))
+        leaf = parse_leaf(fields[:6], b64decode(fields[6]), *fields[8:])
         leaf_digest = wire.compute_leaf_digest(leaf)
         subject = f"gateway={gateway_index} sequence={leaf.sequence} position={leaf.position}"
         header = self.headers[int(checkpoint_index)]
@@ -260,9 +266,8 @@ class OrderReducer(Reducer):
         self.block_entries.append([])
 
     def read_entry(self, *fields):
-        payload = b64decode(fields[6])
-        leaf = parse_leaf(fields[:6], wire.compute_hash(b"payload", payload))
-        self.block_entries[-1].append((leaf, wire.compute_leaf_digest(leaf), len(payload)))
+        leaf, content_size = parse_entry(fields)
+        self.block_entries[-1].append((leaf, wire.compute_leaf_digest(leaf), content_size))
 
     def check_whole_block(self, header, entries):
         positions = list(range(header.first_position, header.first_position + header.entry_count))
@@ -292,7 +297,7 @@ class OrderReducer(Reducer):
     def create_summary(self):
         previous_checkpoint = None
         other_client_members = set()
-        # A checkpoint starts with its big-endian height.
+        # A checkpoint starts with its big-endian height, after a prefix that sorts the later format last.
         blocks = zip(self.checkpoints, self.block_entries, strict=True)
         for checkpoint, entries in sorted(blocks, key=lambda block: block[0]):
             header = wire.decode_header(checkpoint)

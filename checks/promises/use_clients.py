@@ -50,8 +50,9 @@ def create_leaf(line):
         else wire.compute_hash(b"payload", b64decode(line["payload_base64"]))
     )
     kind, client_id = wire.KIND_CODES[line["kind"].upper()], bytes.fromhex(line["gateway"])
+    attributes = wire.encode_attributes(line["attributes"]) if "attributes" in line else b""
     return wire.Leaf(
-        line["position"], kind, line["member"], client_id, line["ordinal"], line["sequence"], payload_digest
+        line["position"], kind, line["member"], client_id, line["ordinal"], line["sequence"], payload_digest, attributes
     )
 
 

@@ -2,11 +2,13 @@
 
 import hashlib
 import struct
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-KIND_CODES = {"INSTRUCTION": 0, "CANCELLATION": 1, "ENROLMENT": 2, "REVOCATION": 3}
+KIND_NAMES = "INSTRUCTION CANCELLATION ENROLMENT REVOCATION OPEN_SESSION UNDELIVERABLE ENCRYPTION_KEY".split()
+KIND_CODES = {name: code for code, name in enumerate(KIND_NAMES)}
 ROLE_CODES = {"gateway": 0, "reader": 1}
 DIGEST_SIZE = 32
+V4_PREFIX = b"\x84"
 HEADER_FORMAT = struct.Struct(">Q32sQIQ32s32sQ32sI")
 LEAF_FORMAT = struct.Struct(">QBH32sQQ32s")
 
@@ -22,6 +24,8 @@ class Header(NamedTuple):
     timestamp_millis: int
     snapshot_digest: bytes
     snapshot_size: int
+    # The inbox root and the directory digest. Empty before protocol version 4.
+    inbox_digests: bytes
 
 
 class Leaf(NamedTuple):
@@ -32,22 +36,54 @@ class Leaf(NamedTuple):
     ordinal: int
     sequence: int
     payload_digest: bytes
+    # Encoded, with their total length. Empty before protocol version 4.
+    attributes: bytes
 
 
 def compute_hash(name, content):
     return hashlib.sha256(b"nauset." + name + b"\0" + content).digest()
 
 
-def compute_leaf_digest(leaf):
-    return compute_hash(b"leaf", LEAF_FORMAT.pack(*leaf))
+def compute_leaf_digest(leaf: Leaf) -> bytes:
+    prefix = V4_PREFIX if leaf.attributes else b""
+    return compute_hash(b"leaf", prefix + LEAF_FORMAT.pack(*leaf[:-1]) + leaf.attributes)
 
 
-def decode_header(checkpoint):
-    return Header(*HEADER_FORMAT.unpack_from(checkpoint))
+def encode_attributes(fields: dict[str, Any]) -> bytes:
+    """fields is the object "attributes" of a receipt or entry line."""
+    values = {}
+    if "request_digest" in fields:
+        values[1] = bytes.fromhex(fields["request_digest"])
+    if "recipients" in fields:
+        values[3] = b"".join(struct.pack(">H", member_index) for member_index in fields["recipients"])
+    if "directory_version" in fields:
+        values[4] = struct.pack(">BI", 1, fields["directory_version"])
+    if session := fields.get("session"):
+        nonce = bytes.fromhex(session["nonce"])
+        values[5] = struct.pack(">Q8sQQ", session["number"], nonce, session["first_sequence"], session["used_session"])
+    items = b"".join(bytes([type_code, len(value)]) + value for type_code, value in values.items())
+    return bytes([len(items)]) + items
 
 
-def compute_header_digest(checkpoint):
-    return compute_hash(b"block", checkpoint[: HEADER_FORMAT.size])
+def decode_header(checkpoint: bytes) -> Header:
+    content = checkpoint.removeprefix(V4_PREFIX)
+    inbox_digests = b"" if content == checkpoint else content[HEADER_FORMAT.size :][: 2 * DIGEST_SIZE]
+    return Header._make((*HEADER_FORMAT.unpack_from(content), inbox_digests))
+
+
+def encode_header(header: Header) -> bytes:
+    prefix = V4_PREFIX if header.inbox_digests else b""
+    return prefix + HEADER_FORMAT.pack(*header[:-1]) + header.inbox_digests
+
+
+def split_checkpoint(checkpoint: bytes) -> tuple[bytes, bytes]:
+    """Returns the encoded header and the signature."""
+    header = encode_header(decode_header(checkpoint))
+    return header, checkpoint[len(header) :]
+
+
+def compute_header_digest(checkpoint: bytes) -> bytes:
+    return compute_hash(b"block", split_checkpoint(checkpoint)[0])
 
 
 def compute_entry_root(leaf_digests):

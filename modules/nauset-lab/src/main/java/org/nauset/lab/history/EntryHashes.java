@@ -9,7 +9,7 @@ import org.nauset.protocol.block.EntryLeaf;
 public final class EntryHashes {
     private EntryHashes() {}
 
-    /** Covers position, kind, member, gateway, ordinal, sequence and payload. */
+    /** Covers position, kind, member, gateway, ordinal, sequence, payload and attributes. */
     public static long computeHash(EntryLeaf leaf) {
         return leaf.computeDigest().word0();
     }

@@ -58,7 +58,7 @@ public final class OrderRecord implements AutoCloseable {
                         entry.clientId().toBytes(),
                         entry.ordinal(),
                         entry.sequence(),
-                        entry.payload());
+                        entry.payload(), RecordFile.encodeAttributes(entry.format(), entry.attributes()));
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.nauset.lab.recording;
 
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.encoding.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -55,4 +57,7 @@ final class RecordFile implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
     }
+
+/** The field is empty exactly in the format that has no attributes. */
+static Bytes encodeAttributes(WireFormat format, Attributes attributes) { return format == WireFormat.V1 ? Bytes.EMPTY : attributes.getEncoded(); }
 }

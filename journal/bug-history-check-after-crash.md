@@ -1,5 +1,7 @@
 # A restarted signer omitted a confirmed payment
 
+**Replaced** in protocol version 4 by [request digests](client-request-digests.md).
+
 **Found by.** An independent tester (a model) of the first fixes of the client.
 
 **Symptom.** With one liar of four, after a crash of all validators just after a receipt, a stale start got `FINAL` with the

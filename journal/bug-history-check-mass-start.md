@@ -1,5 +1,7 @@
 # The history check overloaded a start of all gateways
 
+**Replaced** in protocol version 4 by [request digests](client-request-digests.md).
+
 **Found by.** The model that wrote the first fix of [K4](bug-k4-stale-start.md), and an independent reviewer (a model) of its tests.
 
 **Symptom.** In the model of 9,000 gateways that restart together, the worst window's p99 rose from under 1 s to 18 s, with 8,570 refusals at a tenth of

@@ -1,5 +1,7 @@
 # A stale start took an earlier payment's receipt for its own
 
+**Replaced** in protocol version 4 by [request digests](client-request-digests.md).
+
 **Found by.** The developers (models), by reading, for a validator that hides the history (K4).
 
 **Symptom.** With too low a `nextSequence` and payloads equal to earlier ones, payments that were never made would be `FINAL`.

@@ -1,5 +1,7 @@
 # Two submit processes reported one position for two payments
 
+**Replaced** in protocol version 4 by [request digests](client-request-digests.md).
+
 **Found by.** The developers (models), by reading (K5). Two independent testers (models) then showed it, with a cut-off and with a
 restart of all validators.
 

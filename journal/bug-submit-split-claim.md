@@ -1,5 +1,7 @@
 # A running and a waiting submit stalled after a restart
 
+**Replaced** in protocol version 4 by [request digests](client-request-digests.md).
+
 **Found by.** A model that tested the first fix of [K5](bug-k5-one-position.md).
 
 **Symptom.** After exactly a quorum had restarted, two `submit` processes with one key printed nothing for over 80 s.

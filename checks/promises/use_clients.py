@@ -43,14 +43,14 @@ def parse_lines(text):
 
 
 def create_leaf(line):
-    """line is a receipt from submit or an entry from tail."""
+    """line is a receipt from submit or an entry from tail, in protocol version 4."""
     payload_digest = (
         bytes.fromhex(line["payload_digest"])
         if "payload_digest" in line
         else wire.compute_hash(b"payload", b64decode(line["payload_base64"]))
     )
     kind, client_id = wire.KIND_CODES[line["kind"].upper()], bytes.fromhex(line["gateway"])
-    attributes = wire.encode_attributes(line["attributes"]) if "attributes" in line else b""
+    attributes = wire.encode_attributes(line.get("attributes", {}))
     return wire.Leaf(
         line["position"], kind, line["member"], client_id, line["ordinal"], line["sequence"], payload_digest, attributes
     )

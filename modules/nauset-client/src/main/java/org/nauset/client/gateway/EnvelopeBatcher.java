@@ -45,7 +45,7 @@ final class EnvelopeBatcher {
         this.gatewayId = gatewayId;
         this.settings = settings;
         parameters = committee.parameters();
-        format = WireFormat.forRules(committee.getRules());
+        format = committee.getWireFormat();
     }
 
     WireFormat getFormat() {

@@ -20,7 +20,6 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
@@ -236,8 +235,8 @@ public final class Gateway implements AutoCloseable {
 
     private void checkPayload(Bytes payload, Attributes attributes) {
         Committee committee = ports.getCommittee();
-        int maxPayloadBytes = Envelope.computeMaxPayloadBytes(
-                committee.parameters(), WireFormat.forRules(committee.getRules()), attributes);
+        int maxPayloadBytes =
+                Envelope.computeMaxPayloadBytes(committee.parameters(), committee.getWireFormat(), attributes);
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

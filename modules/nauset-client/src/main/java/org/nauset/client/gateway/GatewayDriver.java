@@ -82,9 +82,9 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     private long hintedOpenSequence = -1;
 
     /** True once a receipt or any link has reported a session, which may have freed numbers below hintedOpenSequence. */
-private boolean mayHaveSessions;
+    private boolean mayHaveSessions;
 
-/** True once a lookup has shown that the GatewayStart skips the receipt of an open number. */
+    /** True once a lookup has shown that the GatewayStart skips the receipt of an open number. */
     private boolean hasSkippedReceipt;
 
     /** True from a review, which looks up a few late numbers, until one is found. All others are then looked up too. */
@@ -162,7 +162,7 @@ private boolean mayHaveSessions;
         super.handleStatus(validatorIndex, status);
         if (status != null) {
             mayHaveSessions |= status.getSessionNumber() != 0;
-raiseStreamOrdinal(status.getSessionNumber());
+            raiseStreamOrdinal(status.getSessionNumber());
         }
         boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
@@ -231,7 +231,8 @@ raiseStreamOrdinal(status.getSessionNumber());
         if (error.getCode() == ErrorCode.NOT_FOUND && mayHaveSessions && sequence < hintedOpenSequence) {
             lookups.addSuspectedGap(sequence);
         }
-        if (sequence >= firstSequence && deferredRequests.containsKey(sequence)) { lookups.retryElsewhere(sequence);
+        if (sequence >= firstSequence && deferredRequests.containsKey(sequence)) {
+            lookups.retryElsewhere(sequence);
             return;
         }
         boolean isContradiction = error.getCode() == ErrorCode.NOT_FOUND
@@ -357,7 +358,7 @@ raiseStreamOrdinal(status.getSessionNumber());
             }
             return lookupMillis;
         }
-        if (WireFormat.forRules(ports.getCommittee().getRules()) != batcher.getFormat()) {
+        if (ports.getCommittee().getWireFormat() != batcher.getFormat()) {
             scheduleFlush();
         }
         if (historyEndHeight < 0 && router.getHistoryEndHeight() >= 0) {
@@ -403,7 +404,7 @@ raiseStreamOrdinal(status.getSessionNumber());
     /** An activation invalidates every envelope of the earlier format, so each open one is signed again under the same numbers. */
     private void adoptCommittee() {
         Committee committee = ports.getCommittee();
-        WireFormat format = WireFormat.forRules(committee.getRules());
+        WireFormat format = committee.getWireFormat();
         batcher.setParameters(committee.parameters());
         if (format == batcher.getFormat() || revocation != null) {
             return;
@@ -431,7 +432,7 @@ raiseStreamOrdinal(status.getSessionNumber());
 
     /** Each open number below the session's first is a freed gap, unless its receipt precedes the stream. */
     private void handleSessionStart(long lowestOpenSequence) {
-mayHaveSessions = true;
+        mayHaveSessions = true;
 
         hintedOpenSequence = Math.max(hintedOpenSequence, lowestOpenSequence);
         if (sorter != null) {

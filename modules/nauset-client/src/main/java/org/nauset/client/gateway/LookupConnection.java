@@ -21,9 +21,9 @@ final class LookupConnection implements GatewayConnection.Listener {
         void handleError(int validatorIndex, long sequence, ClientException error);
 
         /** NOT_FOUND, from a validator that had reported that the number can no longer become final. */
-void handlePermanentDenial(int validatorIndex, long sequence, ClientException error);
+        void handlePermanentDenial(int validatorIndex, long sequence, ClientException error);
 
-/** Follows the other calls. */
+        /** Follows the other calls. */
         void handleEvent();
     }
 
@@ -34,20 +34,20 @@ void handlePermanentDenial(int validatorIndex, long sequence, ClientException er
     private final GatewayConnection connection;
     private final Set<Long> openSequences = new LinkedHashSet<>();
     /** Those of openSequences that wait for a status. */
- private final Set<Long> waitingSequences = new LinkedHashSet<>();
+    private final Set<Long> waitingSequences = new LinkedHashSet<>();
 
- private @Nullable GatewayStatus status;
+    private @Nullable GatewayStatus status;
     private boolean isClosed;
     private long requestMillis;
 
     /** @param revocationOrdinal that of the gateway's revocation, or -1 */
-LookupConnection(GatewayPorts ports, int validatorIndex, long revocationOrdinal, Listener listener) {
+    LookupConnection(GatewayPorts ports, int validatorIndex, long revocationOrdinal, Listener listener) {
         this.ports = ports;
         this.validatorIndex = validatorIndex;
         this.revocationOrdinal = revocationOrdinal;
         this.listener = listener;
         connection = ports.openConnection(validatorIndex, this);
-        }
+    }
 
     /**
      * Returns false if the connection has its maximum of open requests.
@@ -55,7 +55,7 @@ LookupConnection(GatewayPorts ports, int validatorIndex, long revocationOrdinal,
      * @param needsPermanentDenial if true, the request is sent only after the validator has reported that the number can no longer become final
      */
     boolean tryRequestReceipt(long sequence, boolean needsPermanentDenial) {
-if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
+        if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
             return false;
         }
         requestMillis = ports.getMillis();
@@ -112,7 +112,8 @@ if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
             if (isSequenceClosed(sequence) && !isClosed) {
                 sendRequest(sequence);
             } else if (openSequences.remove(sequence)) {
-                listener.handleError(validatorIndex, sequence, createError("sequence=" + sequence + " may still become final"));
+                listener.handleError(
+                        validatorIndex, sequence, createError("sequence=" + sequence + " may still become final"));
             }
         }
         listener.handleEvent();
@@ -126,7 +127,10 @@ if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
     }
 
     private boolean isSequenceClosed(long sequence) {
-        return status != null && (revocationOrdinal >= 0 ? status.getNextOrdinal() > revocationOrdinal : status.getLowestOpenSequence() > sequence);
+        return status != null
+                && (revocationOrdinal >= 0
+                        ? status.getNextOrdinal() > revocationOrdinal
+                        : status.getLowestOpenSequence() > sequence);
     }
 
     private void sendRequest(long sequence) {
@@ -140,9 +144,12 @@ if (openSequences.size() >= ReceiptLookups.ROUND_SIZE) {
                 },
                 error -> {
                     openSequences.remove(sequence);
-                    if (isDenialPermanent && error.getCode() == ErrorCode.NOT_FOUND) { listener.handlePermanentDenial(validatorIndex, sequence, error); } else {
-listener.handleError(validatorIndex, sequence, error); }
- if (error.getCode() == ErrorCode.UNAVAILABLE) {
+                    if (isDenialPermanent && error.getCode() == ErrorCode.NOT_FOUND) {
+                        listener.handlePermanentDenial(validatorIndex, sequence, error);
+                    } else {
+                        listener.handleError(validatorIndex, sequence, error);
+                    }
+                    if (error.getCode() == ErrorCode.UNAVAILABLE) {
                         // The cause may be the connection, so a repeat needs a new one.
                         failRequests(error);
                     }

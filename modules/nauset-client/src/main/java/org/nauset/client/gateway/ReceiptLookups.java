@@ -1,7 +1,7 @@
 package org.nauset.client.gateway;
 
-import java.util.HashSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,18 +57,18 @@ final class ReceiptLookups implements LookupConnection.Listener {
     private static final long RETRY_DELAY_MILLIS = 2000;
 
     /** The pause after a suspected gap was not one. It limits the handshakes that a liar's status can cause. */
-private static final long GAP_RETRY_DELAY_MILLIS = 20_000;
+    private static final long GAP_RETRY_DELAY_MILLIS = 20_000;
 
-private final GatewayPorts ports;
+    private final GatewayPorts ports;
     private final Listener listener;
 
     /** The lookups that have not started. Bounded by the instructions in flight. */
     private final Set<Long> queuedSequences = new LinkedHashSet<>();
 
     /** The queued or running lookups of {@link #addSuspectedGap}. */
-private final Set<Long> suspectedGaps = new HashSet<>();
+    private final Set<Long> suspectedGaps = new HashSet<>();
 
-private final Map<Long, Lookup> lookupsBySequence = new TreeMap<>();
+    private final Map<Long, Lookup> lookupsBySequence = new TreeMap<>();
     private final Map<Integer, LookupConnection> connectionsByIndex = new TreeMap<>();
 
     private ValidatorDirectory directory;
@@ -78,7 +78,7 @@ private final Map<Long, Lookup> lookupsBySequence = new TreeMap<>();
     private int lastFailedIndex = -1;
     private long nextStartMillis;
     private long nextGapProofMillis = Long.MIN_VALUE;
-private long orderSeed;
+    private long orderSeed;
 
     /** The last query that a quorum has answered with PRUNED, until a receipt arrives or no lookup remains. */
     private @Nullable QuorumQuery<Receipt, Receipt> prunedQuery;
@@ -199,7 +199,7 @@ private long orderSeed;
     }
 
     private void recordError(int validatorIndex, long sequence, ClientException error) {
-Lookup lookup = lookupsBySequence.get(sequence);
+        Lookup lookup = lookupsBySequence.get(sequence);
         if (lookup == null) {
             return;
         }
@@ -309,8 +309,12 @@ Lookup lookup = lookupsBySequence.get(sequence);
             if (failure.error().isPrunedAtQuorum()) {
                 prunedQuery = query;
                 listener.handlePrunedReceipt(sequence, failure.error());
-            } else if (isUnused) { listener.handleUnusedSequence(sequence); } else if (isSuspectedGap) {
- nextGapProofMillis = ports.getMillis() + GAP_RETRY_DELAY_MILLIS; listener.handleFailedLookup(sequence, failure.error()); } else if (isAbsent || !needsResult) {
+            } else if (isUnused) {
+                listener.handleUnusedSequence(sequence);
+            } else if (isSuspectedGap) {
+                nextGapProofMillis = ports.getMillis() + GAP_RETRY_DELAY_MILLIS;
+                listener.handleFailedLookup(sequence, failure.error());
+            } else if (isAbsent || !needsResult) {
                 listener.handleFailedLookup(sequence, failure.error());
             } else {
                 queuedSequences.add(sequence);

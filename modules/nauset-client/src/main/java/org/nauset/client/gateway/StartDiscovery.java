@@ -48,6 +48,11 @@ final class StartDiscovery {
 
     /** @param finalOffsets from the validator's lowest open number */
     private record Hint(GatewayStatus status, BitSet finalOffsets) {
+        /** The numbers that are final, or that a session has freed. Ordinals do not give this count, because sessions take some. */
+        long countClosedSequences() {
+            return status.getLowestOpenSequence() + finalOffsets.cardinality();
+        }
+
         boolean claimsFinal(long sequence) {
             long offset = sequence - Math.max(0, status.getLowestOpenSequence());
             return offset < 0 || (offset < finalOffsets.length() && finalOffsets.get((int) offset));
@@ -67,15 +72,9 @@ final class StartDiscovery {
         if (hints.stream().filter(hint -> hint.status.getIsRevoked()).count() > committee.getFaultBound()) {
             throw new ClientException(ErrorCode.REVOKED, "gateway=" + credentials.getClientId() + " is revoked");
         }
-        long openSequence = selectHint(hints, GatewayStatus::getLowestOpenSequence);
-        long nextOrdinal = selectHint(hints, GatewayStatus::getNextOrdinal);
-        // Every ordinal except the enrolment's belongs to one final sequence number.
-        int enrolmentCount = context.getGenesis()
-                        .initialClients()
-                        .contains(credentials.getCaller().toIdentity())
-                ? 0
-                : 1;
-        findFinalSequences(openSequence, nextOrdinal - enrolmentCount - openSequence);
+        long openSequence = selectHint(hints, hint -> hint.status.getLowestOpenSequence());
+        long nextOrdinal = selectHint(hints, hint -> hint.status.getNextOrdinal());
+        findFinalSequences(openSequence, selectHint(hints, Hint::countClosedSequences) - openSequence);
         proveHighestClaims(findNextSequence(openSequence));
         long nextSequence = findNextSequence(openSequence);
         Set<Long> gaps = LongStream.range(openSequence, nextSequence)
@@ -109,9 +108,9 @@ final class StartDiscovery {
                         status, BitSet.valueOf(status.getFinalSequences().asReadOnlyByteBuffer())));
     }
 
-    private long selectHint(List<Hint> hints, Function<GatewayStatus, Long> field) {
+    private long selectHint(List<Hint> hints, Function<Hint, Long> field) {
         return hints.stream()
-                .map(hint -> field.apply(hint.status))
+                .map(field)
                 .sorted(Comparator.reverseOrder())
                 .toList()
                 .get(committee.getFaultBound());

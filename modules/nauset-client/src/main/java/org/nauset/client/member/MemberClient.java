@@ -95,7 +95,7 @@ public final class MemberClient {
         // The calls are repeated in each new epoch, which may need another format.
         Map<WireFormat, Envelope> envelopes = new ConcurrentHashMap<>();
         Supplier<Envelope> envelope = () -> envelopes.computeIfAbsent(
-                WireFormat.forRules(context.getCommittee().getRules()),
+                context.getCommittee().getWireFormat(),
                 format -> Envelope.signRegistration(
                         context.getSigningContext(), credentials.getKey(), format, kind, identity));
         return repeatWhileUnavailable(

@@ -211,7 +211,7 @@ public final class FakeCluster implements AutoCloseable {
                 .build();
         EpochProof proof = createEpochProof(proposal, validators.size());
         synchronized (ledger) {
-            ledger.setFormat(WireFormat.forRules(proposal.committee().getRules()));
+            ledger.setFormat(proposal.committee().getWireFormat());
             validators.forEach(validator -> validator.setEpochProofs(proof));
         }
     }

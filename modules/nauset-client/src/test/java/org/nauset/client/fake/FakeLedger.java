@@ -76,7 +76,7 @@ public final class FakeLedger {
     FakeLedger(Genesis genesis, SigningKey checkpointKey) {
         context = genesis.computeSigningContext();
         this.checkpointKey = checkpointKey;
-        format = WireFormat.forRules(genesis.createCommittee().getRules());
+        format = genesis.createCommittee().getWireFormat();
         genesis.initialClients().forEach(identity -> clients.put(identity.computeId(), new ClientState(identity)));
     }
 
@@ -221,7 +221,7 @@ public final class FakeLedger {
             if (isAtGapLimit && sequence > client.lowestOpenSequence) {
                 return ErrorCode.BEYOND_WINDOW;
             }
-            if (client.finalSequences.add(sequence)) {
+            if (sequence >= client.lowestOpenSequence && client.finalSequences.add(sequence)) {
                 addEntry(client, envelope, index);
                 client.usedSession =
                         Math.max(client.usedSession, envelope.getSessionId().number());

@@ -15,6 +15,7 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -74,6 +75,12 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
     /** The connections with a lower number deliver nothing any more. */
     private int firstLiveConnection;
 
+    public ScriptedClusterPorts() {}
+
+    public ScriptedClusterPorts(int protocolVersion) {
+        super(protocolVersion);
+    }
+
     public void setFault(Fault fault, int firstIndex, int endIndex) {
         IntStream.range(firstIndex, endIndex).forEach(index -> faults.put(index, fault));
     }
@@ -90,12 +97,24 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
     /** Does nothing if the number is final or the gateway is revoked. */
     public void addEntry(EntryKind kind, long sequence, Bytes payload) {
+        addEntry(kind, sequence, payload, Attributes.NONE);
+    }
+
+    private void addEntry(EntryKind kind, long sequence, Bytes payload, Attributes attributes) {
         if ((!kind.isRegistration() && findReceipt(sequence).isPresent()) || isRevoked) {
             return;
         }
         int ordinal = receipts.size();
         EntryLeaf leaf = new EntryLeaf(
-                ordinal, kind, 0, Digest.ZERO, ordinal, sequence, EntryLeaf.computePayloadDigest(payload));
+                getCommittee().getWireFormat(),
+                ordinal,
+                kind,
+                0,
+                Digest.ZERO,
+                ordinal,
+                sequence,
+                EntryLeaf.computePayloadDigest(payload),
+                attributes);
         BlockHeader header = new BlockHeader(
                 ordinal + 1L, Digest.ZERO, ordinal, 1, 0, Digest.ZERO, Digest.ZERO, getMillis(), Digest.ZERO, 0);
         receipts.add(new Receipt(
@@ -216,7 +235,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                     () -> envelopes.forEach(envelope -> addEntry(
                             envelope.getKind(),
                             envelope.getFirstSequence(),
-                            envelope.getPayloads().get(0))),
+                            envelope.getPayloads().get(0),
+                            envelope.getAttributes(0))),
                     listener::handleFailure);
         }
 

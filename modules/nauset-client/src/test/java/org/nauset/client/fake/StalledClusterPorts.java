@@ -19,6 +19,7 @@ import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Sixteen validators in simulated time that answer status calls and order nothing. */
 public class StalledClusterPorts implements GatewayPorts {
@@ -26,10 +27,19 @@ public class StalledClusterPorts implements GatewayPorts {
     private final List<Integer> dialedValidators = new ArrayList<>();
 
     private final Random random = new Random(1);
-    private final Genesis genesis = DealtCluster.dealLocalCluster(16, 1, random).genesis();
+    private final Genesis genesis;
     private final ListMultimap<Long, Runnable> tasksByMillis = ArrayListMultimap.create();
-    private ValidatorDirectory directory = new ValidatorDirectory(genesis.createCommittee(), List.of());
+    private ValidatorDirectory directory;
     private long nowMillis;
+
+    public StalledClusterPorts() {
+        this(ProtocolRules.NEWEST_VERSION);
+    }
+
+    StalledClusterPorts(int protocolVersion) {
+        genesis = DealtCluster.dealLocalCluster(16, 1, random).genesis().withProtocolVersion(protocolVersion);
+        directory = new ValidatorDirectory(genesis.createCommittee(), List.of());
+    }
 
     public int getConnectionCount() {
         return connectedValidators.size();

@@ -10,11 +10,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Outcome.Status;
+import org.nauset.protocol.version.ProtocolRules;
 
-/** The history check over gRPC, for a key with one earlier payment. */
+/** The history check of protocol version 3 over gRPC, for a key with one earlier payment. */
 class FreshnessTest {
     @AutoClose
-    private final FakeCluster cluster = new FakeCluster(4, 1);
+    private final FakeCluster cluster = new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION);
 
     FreshnessTest() throws IOException {}
 

@@ -14,7 +14,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,48 +29,60 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The outcomes of a gateway whose key has earlier entries, in simulated time. Validator 0 is its home, and f is 5. */
 class GatewayHistoryTest {
     private static final Bytes PAYLOAD = Bytes.wrap(new byte[] {1});
 
-    private final ScriptedClusterPorts ports = new ScriptedClusterPorts();
+    private ScriptedClusterPorts ports = new ScriptedClusterPorts();
 
-    @ParameterizedTest
-    @EnumSource(names = {"NONE", "DOWN", "FROZEN", "STALE", "DENYING", "EXAGGERATING", "LAGGING"})
-    void reportsEarlierEqualPaymentsAsConflictsWithFFaultyValidators(Fault fault) {
-        addPayments(0, 3);
-        ports.setFault(fault, 0, 5);
+    /** Version 3 recognizes earlier entries by a freshness proof, and version 4 by request digests. */
+    @Nested
+    @ParameterizedClass
+    @ValueSource(ints = {ProtocolRules.TAG_VERSION, ProtocolRules.NEWEST_VERSION})
+    class EqualPaymentsTest {
+        EqualPaymentsTest(int protocolVersion) {
+            ports = new ScriptedClusterPorts(protocolVersion);
+        }
 
-        List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 4);
+        @ParameterizedTest
+        @EnumSource(names = {"NONE", "DOWN", "FROZEN", "STALE", "DENYING", "EXAGGERATING", "LAGGING"})
+        void reportsEarlierEqualPaymentsAsConflictsWithFFaultyValidators(Fault fault) {
+            addPayments(0, 3);
+            ports.setFault(fault, 0, 5);
 
-        assertThat(runForStatuses(submissions))
-                .containsExactly(Status.CONFLICT, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
+            List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 4);
+
+            assertThat(runForStatuses(submissions))
+                    .containsExactly(Status.CONFLICT, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
+        }
+
+        /** Such a quorum can consist of f liars, a restarted signer of the entry's checkpoint, and f honest validators that lag. */
+        @Test
+        void reportsAnEarlierEqualPaymentAsAConflictAlthoughAQuorumOmitsIt() {
+            addPayments(0, 1);
+            ports.setFault(Fault.LAGGING, 0, 11);
+
+            List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 2);
+
+            assertThat(runForStatuses(submissions)).containsExactly(Status.CONFLICT, Status.FINAL);
+        }
+
+        @Test
+        void reportsEarlierEqualPaymentsAboveAGapAsConflicts() {
+            addPayments(1, 3);
+
+            List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 4);
+
+            assertThat(runForStatuses(submissions))
+                    .containsExactly(Status.FINAL, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
+        }
     }
 
-    /** Such a quorum can consist of f liars, a restarted signer of the entry's checkpoint, and f honest validators that lag. */
     @Test
-    void reportsAnEarlierEqualPaymentAsAConflictAlthoughAQuorumOmitsIt() {
-        addPayments(0, 1);
-        ports.setFault(Fault.LAGGING, 0, 11);
-
-        List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 2);
-
-        assertThat(runForStatuses(submissions)).containsExactly(Status.CONFLICT, Status.FINAL);
-    }
-
-    @Test
-    void reportsEarlierEqualPaymentsAboveAGapAsConflicts() {
-        addPayments(1, 3);
-
-        List<Submission> submissions = submitPayments(openGateway(GatewayStart.FIRST_USE), 4);
-
-        assertThat(runForStatuses(submissions))
-                .containsExactly(Status.FINAL, Status.CONFLICT, Status.CONFLICT, Status.FINAL);
-    }
-
-    @Test
-    void signsNothingWhileOnlyLiarsAndLaggingValidatorsDenyTheHistory() {
+    void signsNothingInVersion3WhileOnlyLiarsAndLaggingValidatorsDenyTheHistory() {
+        ports = new ScriptedClusterPorts(ProtocolRules.TAG_VERSION);
         addPayments(0, 1);
         ports.setFault(Fault.DENYING, 0, 5);
         ports.setFault(Fault.LAGGING, 5, 10);

@@ -83,7 +83,7 @@ public final class GatewayRecorder<T> {
             case INSTRUCTION -> leaf.payloadDigest().equals(payloadDigest);
             case CANCELLATION -> leaf.payloadDigest().equals(EMPTY_PAYLOAD_DIGEST);
             case ENROLMENT, REVOCATION, OPEN_SESSION, UNDELIVERABLE, ENCRYPTION_KEY -> false;
-};
+        };
     }
 
     public long getReceiptCount() {

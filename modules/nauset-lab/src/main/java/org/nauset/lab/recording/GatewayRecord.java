@@ -61,7 +61,8 @@ public final class GatewayRecord implements AutoCloseable {
                 leaf.ordinal(),
                 leaf.sequence(),
                 leaf.payloadDigest().toBytes(),
-                receipt.merklePath(), RecordFile.encodeAttributes(leaf.format(), leaf.attributes()));
+                receipt.merklePath(),
+                RecordFile.encodeAttributes(leaf.format(), leaf.attributes()));
     }
 
     /** Returns the index of the checkpoint's line among the checkpoint lines. */

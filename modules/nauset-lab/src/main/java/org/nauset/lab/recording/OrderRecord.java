@@ -58,7 +58,8 @@ public final class OrderRecord implements AutoCloseable {
                         entry.clientId().toBytes(),
                         entry.ordinal(),
                         entry.sequence(),
-                        entry.payload(), RecordFile.encodeAttributes(entry.format(), entry.attributes()));
+                        entry.payload(),
+                        RecordFile.encodeAttributes(entry.format(), entry.attributes()));
             }
         }
     }

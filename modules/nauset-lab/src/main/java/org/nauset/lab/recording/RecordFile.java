@@ -1,7 +1,5 @@
 package org.nauset.lab.recording;
 
-import org.nauset.protocol.envelope.Attributes;
-import org.nauset.protocol.encoding.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -10,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.StringJoiner;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.Genesis;
 
@@ -58,6 +58,8 @@ final class RecordFile implements AutoCloseable {
         }
     }
 
-/** The field is empty exactly in the format that has no attributes. */
-static Bytes encodeAttributes(WireFormat format, Attributes attributes) { return format == WireFormat.V1 ? Bytes.EMPTY : attributes.getEncoded(); }
+    /** The field is empty exactly in the format that has no attributes. */
+    static Bytes encodeAttributes(WireFormat format, Attributes attributes) {
+        return format == WireFormat.V1 ? Bytes.EMPTY : attributes.getEncoded();
+    }
 }

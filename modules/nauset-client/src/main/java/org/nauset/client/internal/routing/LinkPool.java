@@ -423,7 +423,7 @@ final class LinkPool {
     }
 
     /** Whether a link of a gateway without a receipt is late, although validators have time for handshakes. */
-    private boolean needsFirstFailover() {
+    boolean needsFirstFailover() {
         return !hasHadInclusion && wasHandshakeFast && !indicatesOutage() && findNearest(LinkPool::isLate) != null;
     }
 

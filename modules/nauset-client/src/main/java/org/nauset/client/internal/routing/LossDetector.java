@@ -11,7 +11,7 @@ import org.nauset.protocol.block.Receipt;
  */
 final class LossDetector {
     /** A probe needs neither evidence nor budget. */
-    private static final int PROBE_ENVELOPE_COUNT = 8;
+    static final int PROBE_ENVELOPE_COUNT = 8;
     /** Each final envelope adds this much to the budget, which bounds the duplicates in a slow cluster. */
     private static final double BUDGET_PER_ENVELOPE = 0.1;
 

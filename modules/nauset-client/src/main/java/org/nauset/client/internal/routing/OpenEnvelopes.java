@@ -86,6 +86,10 @@ final class OpenEnvelopes {
         return envelopes.isEmpty() ? null : envelopes.values().iterator().next();
     }
 
+    List<RoutedEnvelope> listOldest(int maxCount) {
+        return envelopes.values().stream().limit(maxCount).toList();
+    }
+
     @Nullable
     RoutedEnvelope peekQueued() {
         while (peekUnfinished(deferredQueue) != null

@@ -157,6 +157,9 @@ public final class Router {
                 || pool.findNearest(Link::isReady) == null) {
             sendQueued(true, nowMillis);
         }
+        if (pool.needsFirstFailover()) {
+            hedgeFirstEnvelopes(nowMillis);
+        }
         sources.updateSources(selector.findPrimary(), nowMillis);
         Link firstSource = sources.isEmpty() ? pool.findNearest(Link::isReady) : null;
         if (firstSource != null) {
@@ -356,6 +359,25 @@ public final class Router {
             envelope.needsTwoCopies = false;
             if (secondLink != null) {
                 sendCopy(envelope, secondLink, nowMillis);
+            }
+        }
+    }
+
+    /** A new gateway's first timeout is half of the promised latency, so it cannot try the other links one by one. */
+    private void hedgeFirstEnvelopes(long nowMillis) {
+        for (RoutedEnvelope envelope : envelopes.listOldest(LossDetector.PROBE_ENVELOPE_COUNT)) {
+
+            if (nowMillis - envelope.startMillis < timing.getTimeoutMillis() || !envelope.isInFlight()) {
+                continue;
+            }
+            for (Link link : pool.getLinks()) {
+                if (link.isReady()
+                        && !link.isAwaitingStatus()
+                        && !link.window.isRefusing()
+                        && link.window.hasRoom(nowMillis)
+                        && envelope.findCopy(link) == null) {
+                    sendCopy(envelope, link, nowMillis);
+                }
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,13 +20,20 @@ import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Submission;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** Connections that neither answer nor fail, in simulated time. */
+@ParameterizedClass
+@ValueSource(ints = {ProtocolRules.TAG_VERSION, ProtocolRules.NEWEST_VERSION})
 class SilentLinkTest {
-    private final ScriptedClusterPorts ports = new ScriptedClusterPorts();
-    private final Gateway gateway =
-            Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {});
+    private final ScriptedClusterPorts ports;
+    private final Gateway gateway;
     private long nextSequence;
+
+    SilentLinkTest(int protocolVersion) {
+        ports = new ScriptedClusterPorts(protocolVersion);
+        gateway = Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {});
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

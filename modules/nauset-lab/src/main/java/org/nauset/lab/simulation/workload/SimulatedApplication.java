@@ -1,6 +1,7 @@
 package org.nauset.lab.simulation.workload;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +21,7 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** A payment application with a journal, which runs the production gateway and checks each outcome against the chain. */
@@ -35,6 +37,9 @@ final class SimulatedApplication {
     private final NavigableMap<Long, Bytes> openPayloads = new TreeMap<>();
 
     private final Map<Long, Instant> openDeadlines = new TreeMap<>();
+    /** By sequence number, the recent payloads that submit has not refused. */
+    private final NavigableMap<Long, Bytes> acceptedPayloads = new TreeMap<>();
+
     private @Nullable Gateway gateway;
     private long nextOrdinal;
     private long nextSequence;
@@ -46,6 +51,7 @@ final class SimulatedApplication {
         this.settings = settings;
         this.model = model;
         model.setReceiptListener(ports::addReceipt);
+        ports.setSigningListener(this::checkAcceptance);
         openGateway();
     }
 
@@ -69,12 +75,18 @@ final class SimulatedApplication {
         } catch (ClientException refusal) {
             if (refusal.getCode() != ErrorCode.OVERLOADED) {
                 handleClosure(gateway, refusal);
+            } else {
+                ports.context.coverage().incrementCount("gateway_refusals");
             }
             return -1;
         }
         progressMicros = getProgressMicros();
         nextSequence = submission.sequence() + 1;
         openPayloads.put(submission.sequence(), payload);
+        acceptedPayloads.put(submission.sequence(), payload);
+        acceptedPayloads
+                .headMap(openPayloads.firstKey() - RETAINED_RECEIPT_COUNT)
+                .clear();
         if (deadline != null) {
             openDeadlines.put(submission.sequence(), deadline);
         }
@@ -108,6 +120,18 @@ final class SimulatedApplication {
         Gateway opened = Gateway.open(ports, settings, start, this::handleReceipt);
         gateway = opened;
         opened.getResumedSubmissions().forEach(submission -> awaitOutcome(opened, submission));
+    }
+
+    /** The ledger's checker requires a signature for every entry, so a refused instruction never becomes final. */
+    private void checkAcceptance(Envelope envelope) {
+        if (envelope.getKind() == EntryKind.INSTRUCTION) {
+            List<Bytes> expectedPayloads = List.copyOf(acceptedPayloads
+                    .subMap(envelope.getFirstSequence(), envelope.getEndSequence())
+                    .values());
+            checkCondition(
+                    expectedPayloads.equals(envelope.getPayloads()),
+                    "a signature without acceptance at firstSequence=" + envelope.getFirstSequence());
+        }
     }
 
     private void handleReceipt(Receipt receipt) {

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ public final class SimulatedPorts implements GatewayPorts {
     private final List<ClientApi> validators;
     private final ClientIdentity identity;
     private final UnaryOperator<Envelope> signer;
+    private Consumer<Envelope> signingListener = _ -> {};
     /** These accept the gateway's connections and ignore its envelopes and receipt streams, for the whole run. */
     private final List<Integer> hostileValidators = new ArrayList<>();
 
@@ -121,8 +123,13 @@ public final class SimulatedPorts implements GatewayPorts {
         return connection;
     }
 
+    void setSigningListener(Consumer<Envelope> listener) {
+        signingListener = listener;
+    }
+
     @Override
     public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
+        unsignedEnvelopes.forEach(signingListener);
         return CompletableFuture.completedFuture(
                 unsignedEnvelopes.stream().map(signer).toList());
     }

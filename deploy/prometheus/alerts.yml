@@ -176,6 +176,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses submissions because of overload"
 
+      - alert: NausetCreditScarce
+        expr: avg_over_time(nauset_credit_limited[2m]) > 0.5
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} withholds credit; its limit is {{ $labels.resource }}"
+
+      - alert: NausetMemberOverloaded
+        expr: avg by (job, member) (avg_over_time(nauset_member_overloaded[2m])) > 1 / 3
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "validators tell the gateways of member {{ $labels.member }} to refuse instructions"
+
       - alert: NausetFsyncSlow
         expr: rate(nauset_fsync_duration_seconds_sum[5m]) / rate(nauset_fsync_duration_seconds_count[5m]) > 0.05
         for: 5m

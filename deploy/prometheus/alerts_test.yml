@@ -179,6 +179,24 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'nauset_credit_limited{job="nauset", instance="faulty", resource="client_cpu"}', values: '1x30'}
+      - {series: 'nauset_credit_limited{job="nauset", instance="healthy", resource="client_cpu"}', values: '0x8 1 0x20'}
+      - {series: 'nauset_member_overloaded{job="nauset", instance="faulty", member="7"}', values: '1x30'}
+      - {series: 'nauset_member_overloaded{job="nauset", instance="faulty", member="8"}', values: '0x8 1 0x20'}
+    alert_rule_test:
+      - alertname: NausetCreditScarce
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset, resource: client_cpu}
+            exp_annotations: {summary: faulty withholds credit; its limit is client_cpu}
+      - alertname: NausetMemberOverloaded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: nauset, member: "7"}
+            exp_annotations: {summary: validators tell the gateways of member 7 to refuse instructions}
+
+  - interval: 1m
+    input_series:
       - {series: 'nauset_fsync_duration_seconds_sum{job="nauset", instance="faulty"}', values: '0+60x30'}
       - {series: 'nauset_fsync_duration_seconds_sum{job="nauset", instance="healthy"}', values: '0+6x30'}
       - {series: 'nauset_fsync_duration_seconds_count{job="nauset", instance="faulty"}', values: '0+600x30'}

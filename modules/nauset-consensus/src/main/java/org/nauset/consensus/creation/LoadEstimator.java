@@ -23,6 +23,8 @@ public final class LoadEstimator {
 
     private final double[] byteRates;
     private long newEnvelopeCount;
+    private long newInstructionCount;
+    private long newPayloadBytes;
     private long updateMillis;
     /** From 0 at the threshold to 1 at twice the threshold, and 1 during the warm-up. */
     private double delayFraction;
@@ -39,6 +41,8 @@ public final class LoadEstimator {
 
     public void recordUnit(int creator, int envelopeCount, int instructionCount, int payloadBytes) {
         newEnvelopeCount += envelopeCount;
+        newPayloadBytes += payloadBytes;
+        newInstructionCount += instructionCount;
         instructionRates[creator] += instructionCount / TIME_CONSTANT_SECONDS;
         byteRates[creator] += payloadBytes / TIME_CONSTANT_SECONDS;
     }
@@ -56,8 +60,13 @@ public final class LoadEstimator {
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
         fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
         ClusterLoad load = new ClusterLoad(
-                newEnvelopeCount, Math.round(loadFraction * settings.highLoad().mergeDelayMillis()));
+                newEnvelopeCount,
+                newInstructionCount,
+                newPayloadBytes,
+                Math.round(loadFraction * settings.highLoad().mergeDelayMillis()));
         newEnvelopeCount = 0;
+        newInstructionCount = 0;
+        newPayloadBytes = 0;
         return load;
     }
 

@@ -24,7 +24,8 @@ final class LoadEstimatorTest {
     void faultyCreatorsCannotTurnOnDelaysAtTheStandardLoad() {
         ClusterLoad load = runRounds(creator -> creator < GENESIS.getFaultBound() ? 1_000_000 : 40_000 / 11, 300);
 
-        assertThat(load).isEqualTo(new ClusterLoad(16, 0));
+        long instructionCount = 5 * 50_000 + 11 * 181;
+        assertThat(load).isEqualTo(new ClusterLoad(16, instructionCount, 300 * instructionCount, 0));
         assertThat(estimator.getFlushDelayMillis()).isZero();
         assertThat(estimator.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
     }

@@ -41,6 +41,11 @@ final class ClientConnection {
     private static final int UNTHROTTLED_CALL_BURST = 32;
     private static final long THROTTLE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A suspended connection passes one buffer at this interval, so its client learns if the validator has stopped ordering. */
+    private static final int MAX_SUSPENSION_SECONDS = 10;
+
+    private record SuspendedRead(Runnable action, Future<?> timer) {}
+
     private final Channel channel;
     private final InetSocketAddress remoteAddress;
     private final EventExecutor acceptingLoop;
@@ -75,6 +80,10 @@ final class ClientConnection {
 
     private long throttleEndNanos = System.nanoTime();
     private int badSignatureCount;
+    /** The Submit streams that have overdrawn their credit. */
+    private int suspensionCount;
+
+    private @Nullable SuspendedRead suspendedRead;
 
     ClientConnection(
             Channel channel,
@@ -165,6 +174,7 @@ final class ClientConnection {
     /** Whether the next received buffer must wait for a turn. */
     boolean isThrottled() {
         return !isAuthenticated()
+                || suspensionCount > 0
                 || hasExceededCallRate()
                 || !getRefusalBudget().hasRoom(account.memberIndex());
     }
@@ -184,6 +194,18 @@ final class ClientConnection {
         getRefusalBudget().recordRequest(account.memberIndex(), envelopeCount, queuedCount);
     }
 
+    /** A suspended connection is not read, so its input waits in the socket, where it needs no heap. */
+    void addSuspensions(int count) {
+        suspensionCount += count;
+        if (suspensionCount == 0 && suspendedRead != null) {
+            SuspendedRead read = suspendedRead;
+            suspendedRead = null;
+            if (read.timer().cancel(false)) {
+                scheduleRead(read.action());
+            }
+        }
+    }
+
     void scheduleRead(Runnable read) {
         if (!isAuthenticated()) {
             ServiceExecutors.LoopExecutors loop = executors.getLoopExecutors(getEventLoop());
@@ -197,6 +219,9 @@ final class ClientConnection {
                 handshakeSlot.resetAge();
                 read.run();
             });
+        } else if (suspensionCount > 0) {
+            suspendedRead =
+                    new SuspendedRead(read, getEventLoop().schedule(read, MAX_SUSPENSION_SECONDS, TimeUnit.SECONDS));
         } else if (hasExceededCallRate()) {
             submitTask(getCallExecutor(), read);
         } else if (isThrottled()) {

@@ -60,7 +60,8 @@ public final class ServiceMetrics {
                 "disk_nearly_full",
                 "1 while submissions are refused for lack of space.",
                 () -> status.get().isDiskNearlyFull() ? 1 : 0);
-        return memberIndex -> registerMember(metrics, server, memberIndex);
+        return CreditMetrics.register(metrics, submissions.getCredit())
+                .andThen(memberIndex -> registerMember(metrics, server, memberIndex));
     }
 
     private static void registerMember(MetricRegistry metrics, ApiServer server, int memberIndex) {

@@ -47,6 +47,8 @@ final class ClusterUsage {
 
     /** The member's rate divided by the mean of all members' rates; 0 in an idle cluster. */
     double computeRelativeRate(int memberIndex) {
-        return totalRate < 1 ? 0 : Math.max(memberRates[memberIndex], ownUnitRates[memberIndex]) / getMeanRate();
+        return totalRate < 1 || memberIndex >= memberRates.length
+                ? 0
+                : Math.max(memberRates[memberIndex], ownUnitRates[memberIndex]) / getMeanRate();
     }
 }

@@ -2,6 +2,7 @@ package org.nauset.validator.submission;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.envelope.Envelope;
 
 /** An accepted envelope that is not final yet. The natural order is the order of inclusion in units. */
@@ -12,6 +13,7 @@ final class Submission implements Comparable<Submission> {
     final Envelope envelope;
     final int memberIndex;
     final int cost;
+    final int creditCost;
     final long acceptedMillis;
     /** Changes only while this submission is not queued. */
     EnvelopeRun run;
@@ -25,6 +27,7 @@ final class Submission implements Comparable<Submission> {
         this.envelope = envelope;
         this.memberIndex = memberIndex;
         this.cost = cost;
+        creditCost = CreditCost.computeCost(envelope);
         this.acceptedMillis = acceptedMillis;
         this.run = run;
         this.arrivalIndex = arrivalIndex;

@@ -79,7 +79,7 @@ final class ClusterModel {
             submitArrivals(flows, Math.max(networkMillis, 1000 * envelopeCount / capacityPerSecond));
 
             queues.forEach(queue -> queue.recordVerificationWork(1_000_000_000 * envelopeCount / capacityPerSecond));
-            queues.forEach(queue -> queue.updateLoad(new ClusterLoad(envelopeCount, 0)));
+            queues.forEach(queue -> queue.updateLoad(new ClusterLoad(envelopeCount, envelopeCount, 0, 0)));
             if (unitsByRound.size() == finalityRoundCount) {
                 List<List<Envelope>> units = unitsByRound.remove();
                 List<Entry> entries = units.stream()

@@ -305,7 +305,7 @@ final class SubmissionQueueTest {
 
     @Test
     void delaysARunUntilItsFirstEnvelopeIsDueWithoutReportingABacklog() {
-        queue.updateLoad(new ClusterLoad(0, 400));
+        queue.updateLoad(new ClusterLoad(0, 0, 0, 400));
         for (int unitIndex = 0; unitIndex < 4; unitIndex++) {
             submitEnvelopes(0, 1);
             assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
@@ -318,7 +318,7 @@ final class SubmissionQueueTest {
 
     @Test
     void releasesAFullRunBeforeItsMergeDelayEnds() {
-        queue.updateLoad(new ClusterLoad(0, 400));
+        queue.updateLoad(new ClusterLoad(0, 0, 0, 400));
         submitEnvelope(envelopes.createEnvelope(0, 0, 1, EnvelopeRun.MAX_COST));
         submitEnvelope(envelopes.createEnvelope(0, 1, 1, 10));
 

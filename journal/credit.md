@@ -1,0 +1,117 @@
+# Credit
+
+Validators grant credit, and gateways sign only against it. **The validator's half is in the product, for clients that request credit. The
+Java client's half is `credit-client.patch`.** It ends the collapse under overload, but it refuses instructions in slow rounds, which
+release 0.3.0 does not. See [What remains](#what-remains).
+
+## The problem
+
+Four validators shared two cores, and 1,200 gateways offered 14,000/s from five others (`scenarios/overload/cpu-saturation.json`). With
+0.3.0 the median latency was 21 s, although an accepted envelope reached its checkpoint in 0.29 to 0.36 s. Between 3 and 26 MiB waited in the client sockets, and
+the client event loops were runnable but not running for 87% of their busy time. Gateways signed 247,000 instructions while 73,000 became final.
+The wait is where no admission rule looks, and signed work cannot be refused.
+
+## The first prototype
+
+`credit-prototype.patch` applies to `d6b489f`, and `credit-prototype-runs.txt` has its runs. Every instruction waited for a grant, and was refused
+after 1 s without one, so `submit` was asynchronous. The window was max(512, 1.25 s of the own rate + 0.5 s of the mean rate), with a quarter of that for unused grants and the queue.
+
+| Case | 0.3.0: p99 in s; final/s | Prototype |
+|---|---|---|
+| `cpu-capacity` | 30.8; 1,990 | 2.2; 3,609 |
+| `cpu-saturation` | unfinished; 2,907 | 2.3; 6,206 |
+| `cpu-jump`, two runs | unfinished; 7,682 and 4,280 | 2.1; 12,457 and 2.0; 17,683 |
+| `cold-overload` | unfinished; 3,615 | 2.5; 5,718; 6.5% of light members refused |
+| `link-limit` | unfinished; 554 | 4.1; 2,840 |
+| `slow-disk` | 8.7; 3,997 | 2.6; 1,999 |
+| Model, jump to three times the capacity | 7 to 8; 301,000 | 2.3; 271,000 |
+
+It refused without any overload: over 80% during a pause on real processes, and in the model 6.7% at a cold start, 6.4% after a power loss, and 27% under mixed lies on `global`.
+Its simpler failover was 0.4 to 1.8 s slower under lies.
+
+| Removed from the prototype | Effect |
+|---|---|
+| The window | Slow CPUs: 4.9 to 14.4 s |
+| The intake limit | `cpu-saturation`: 2.3 to 4.7 s; 6,206 to 3,723/s |
+| The order of members | Heavy members got 5,136 to 8,122/s in place of 5,676 to 6,402/s |
+| The minimum grant; batching | The jump's rate fell from 271,000 to 175,000; to 173,000 |
+| Isolation from unused grants | With f hoarding members, 58% refused |
+| Distrust of remote grants | Overload with censors did not finish |
+| Demotion of late links | 8% to 126% duplicates with censors |
+
+Not built: CoDel on the queue, which showed no delay; a certified congestion signal, because consensus looked healthy; a default expiry, because an
+expired instruction must still be ordered; forwarding by the home validator, because liars set the number of links.
+
+## The design
+
+`submit` must stay synchronous, and may refuse only for overload. So the gateway must know of an overload before it accepts an instruction.
+
+- **Standing credit** reserves nothing, so ordinary traffic waits for no grant. Grants are counted only during a shortage.
+- **The validator tells overload from a pause** (`OverloadDetector`). It sees all units, so it knows whether the cluster has ordered less than usual.
+  While that deficit lasts, it says `SCARCE` and not `OVERLOADED`.
+- **The router signs an envelope when it first sends it.** Unsigned envelopes wait in the router's present queue, so loss detection and failover stay as they are.
+- **An overloaded gateway keeps 1.6 s of its receipts open.** It first asks all links, and one offer of standing credit refutes the claim.
+- **An overdrawn connection is suspended below TLS.** A gRPC stream that is merely not requested would hold 2 MiB that no budget counts.
+
+## Each step
+
+Model figures are for 64 validators with the production `SubmissionQueue`, seed 1, as the worst 10 s p99. Refusals are counts within the share, at a tenth of the load. Real runs
+had seven cores of a busy machine, one run each. Several rules changed between some runs; those rows name all of them.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A window twice as large without overload, and a higher floor of the gateway's limit | Slow rounds; mixed lies on `global` | 1,017; 1,746 refused | 0; 0 |
+| Keep the merge delay during a shortage; the run without it paced at 200 ms | Jump to 3× | 99,000/s | 195,000/s |
+| Judge the loop probe by its age at each unit, not by a mean of samples; streams share the standing credit | `cpu-saturation` | 26.9 s; 5,410/s | 5.2 s; 9,113/s |
+| Bound the exemption of runs in the merge delay; claim overload per member | Jump to 3× | 72,846 refused | 11,591 |
+| A reserve for the own member; poll the links before refusing | The same | 11,591 | 28 |
+| Poll unused links too; standing credit refutes a claim | Liars that claim overload, `global` | 875 refused | 0 |
+| Poll once per second, not for each waiting envelope | 1.2× | 107 requests per 100 instructions; 163,000/s | 48; 173,000/s |
+| A surplus of ordered instructions offsets later slow rounds | `link-limit` | No refusal for 13 s; unfinished | 10.6 s |
+| Slow blocks of an overload get 0.4 of the weight, and their whole gap | The same | 10.6 s; 2,082/s | 7.7 s; 2,681/s |
+| One base cost in the window in place of two | The same | 7.7 s; 2,681/s | 4.5 s; 2,533/s |
+| Trust old standing credit during a failover | Mixed lies on `global`, 12 seeds; 3.17 s without credit | 3.30 s | 3.15 s |
+| The limits of a surge after a pause | 6 of 16 frozen for 5 s; 8.38 s without credit | 8.73 s | 7.63 s |
+| An intake of 1.2 units in place of 1.5; a smaller bonus for the own member | 3×, uniform: the worst light member | 3.42 s | 2.60 s |
+
+Wrong guesses:
+
+- The first prototype gained from dropping the merge delay. With the production queue that halves the capacity, because grants from several validators split each gateway's run.
+- A moving average of event loop delays needed 9 s to show the overload: a loop whose iteration takes seconds yields few samples.
+- Bounding the unsigned queue by what was recently *sent* counts the standing credit that went into socket buffers. Receipts do not.
+- A lower limit does not lower the latency when CPU is short. With 1.5 s in place of 2.1 s of receipts, among other changes, `cpu-saturation` went from 5.3 s and 8,629/s to 8.4 s and 6,010/s.
+  The next run with 1.5 s gave 4.2 s and 8,453/s, so much of that was noise.
+- Counting `OVERLOADED` refusals as claims, with frozen links as silent, refused instructions after a pause.
+- Letting any `SCARCE` from a proven link refute a claim left heavy gateways unlimited at 1.2×: 15 s.
+- Pacing at 100 ms after a stall gained at most 0.24 s. A timeout of 2 s after it gained 0.1 s. Neither was kept.
+
+## Results with the patch
+
+The constants still changed between these runs. None meets 3 s. `cpu-saturation` and the first `slow-disk` run were mostly below it after the onset.
+
+| Real processes | 0.3.0: p99 in s; final/s | Credit |
+|---|---|---|
+| `cpu-saturation` | unfinished; 3,154 | 4.2; 8,453 |
+| `link-limit` | unfinished; 920 | 4.5; 2,533, and with a window of 0.9 s 6.5; 2,300 |
+| `slow-disk` | 6.0; 3,946 | 4.0; 3,921 with two base costs and 1.1 s, and 5.6; 2,697 with one and 0.9 s |
+| `faults-in-turn`, with its 5 s pause | 5.2; nothing refused | 5.3; nothing refused |
+| `cpu-capacity` | 27.8; 2,643 | Not run |
+| `cpu-jump` | unfinished; 4,994 | Not run |
+| `cold-overload` | 35.4; 6,324 | Not run |
+
+In the model, half of the heavy members ignored credit and got 52% of the heavy members' receipts; the light members lost nothing. With f members hoarding grants
+and f validators frozen, nothing was refused and the latency did not change. Hoarders during a jump to 3× lowered the rate from 265,000 to 215,000/s.
+
+## What remains
+
+1. **Slow rounds refuse.** Without duplicate skipping, rounds of 215 ms refused 2,010 instructions and mixed lies on `global` 501. Probably duplicates count as a surplus, so the
+   detector sees a surge. Earlier versions with a larger surge window refused nothing in these cases with duplicate skipping.
+2. **The onset.** A synchronous `submit` accepts everything for the 0.5 to 1 s until the gateway knows. That backlog takes 4 to 5 s at three times the capacity, and over 20 s for the
+   busiest gateway of a Zipf load, because its member is served last. Serving old requests of heavy members first is untried.
+3. **The window has one target latency.** A slow disk needs a larger window than a narrow link. Only the send queues can tell the two apart.
+4. **Clients without credit** are suspended only with the patch. They then get no refusals: with half of the heavy members on such clients, the worst window was 17 s.
+5. Not built: one batched envelope per grant for a slow key; new instructions ahead of a pause's backlog; members that hoard credit in the lab; the TypeScript client.
+   `SendWindow`, `CongestionMonitor` and fullness remain.
+
+The patch also runs the gateway model on the production queue. That alone takes the pause of 6 of 16 validators from under 8 s to 8.38 s with the client of 0.3.0,
+so the model's own queue had hidden a miss.

@@ -1,0 +1,151 @@
+package org.nauset.validator.submission;
+
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.validator.submission.OverloadDetector.State;
+
+/**
+ * How much cost a validator can take. The <em>window</em> bounds what is accepted and not final, and the <em>intake limit</em>
+ * what is in no unit yet. Both follow the recent final rate, so neither needs to know the capacity. Not thread-safe.
+ */
+final class CreditWindow {
+    /** The default unit of 64 validators. Smaller units scale all constant costs down. */
+    private static final int MAX_BASE_COST = 160 << 10;
+
+    /** The window is the base cost plus this much of the final rate, so it grows while the latency is lower. */
+    private static final double WINDOW_MILLIS = 1100;
+
+    /** At the usual load the window is this much larger, so that a failover or slow rounds do not fill it. */
+    private static final double USUAL_FACTOR = 8;
+
+    /** In a surge the final rate lags behind the load, and an overload must still fill the window soon. */
+    private static final double SURGE_FACTOR = 1.7;
+
+    /** About two rounds of a full window. */
+    private static final double INTAKE_FRACTION = 0.35;
+
+    /** Enough to fill the next unit while grants are on their way. */
+    private static final double MAX_INTAKE_UNIT_COUNT = 1.2;
+
+    /** At the usual load, a longer queue is the burst of a failover, and drains by itself. */
+    private static final double USUAL_INTAKE_UNIT_COUNT = 5;
+
+    /** The own member's reserve holds the mean validator's rate at any latency that keeps the promise. */
+    private static final double OWN_RESERVE_MILLIS = 2500;
+
+    private static final double RATE_TIME_CONSTANT_MILLIS = 1000;
+
+    /** Without an overload, a longer gap between blocks counts as this long, so a pause does not close the window. */
+    private static final long MAX_BLOCK_GAP_MILLIS = 400;
+
+    /** Slow blocks of an overload come in bursts. A window that gave each its full weight would oscillate. */
+    private static final double SLOW_BLOCK_WEIGHT = 0.4;
+
+    private final DecayingRate ownFinalRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS);
+    private final DecayingRate meanFinalRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS);
+    /** The bytes in the mean validator's units. They show a rising load a whole latency before blocks do. */
+    private final DecayingRate meanUnitRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS / 2);
+
+    private int validatorCount;
+    private long maxUnitBytes;
+    private long outstandingCost;
+    /** The own member's part of outstandingCost. */
+    private long ownMemberCost;
+
+    private long queuedCost;
+    /** The part of queuedCost that waits for the merge delay. */
+    private double delayedCost;
+    /** How much cost of the queued kind fills one unit. */
+    private double unitCost;
+
+    private long newFinalCost;
+    private long blockMillis;
+    private long unitMillis;
+    private long latencyMillis;
+    private State state = State.USUAL;
+
+    CreditWindow(long nowMillis) {
+        blockMillis = nowMillis;
+        unitMillis = nowMillis;
+    }
+
+    void setCommittee(Committee committee) {
+        validatorCount = committee.getValidatorCount();
+        maxUnitBytes = committee.parameters().maxUnitBytes();
+        unitCost = (double) maxUnitBytes;
+    }
+
+    long getBaseCost() {
+        return Math.min(MAX_BASE_COST, maxUnitBytes);
+    }
+
+    long getOutstandingCost() {
+        return outstandingCost;
+    }
+
+    /** @param cost negative for an envelope that has become final */
+    void addOutstandingCost(long cost, boolean isOwnMember) {
+        outstandingCost += cost;
+        ownMemberCost += isOwnMember ? cost : 0;
+        newFinalCost += Math.max(0, -cost);
+    }
+
+    /** @param cost negative for an envelope that has left the queue */
+    void addQueuedCost(long cost, RunQueue queue) {
+        queuedCost += cost;
+        double costPerUnitByte = (queuedCost + 1.0) / (queue.getCost() + 1);
+        unitCost = costPerUnitByte * maxUnitBytes;
+        delayedCost = costPerUnitByte * queue.getDelayedCost();
+    }
+
+    /** @param payloadBytes of all validators' units since the previous call */
+    void recordRound(long payloadBytes, long latencyMillis, State state, long nowMillis) {
+        meanUnitRate.recordAmount((double) payloadBytes / validatorCount, (double) (nowMillis - unitMillis));
+        unitMillis = nowMillis;
+        this.latencyMillis = latencyMillis;
+        this.state = state;
+    }
+
+    void recordBlock(long cost, long nowMillis) {
+        boolean isOverloaded = state == State.OVERLOAD;
+        double weight = isOverloaded && latencyMillis > WINDOW_MILLIS ? SLOW_BLOCK_WEIGHT : 1;
+        long gapMillis = Math.min(nowMillis - blockMillis, isOverloaded ? Long.MAX_VALUE : MAX_BLOCK_GAP_MILLIS);
+        blockMillis = nowMillis;
+        ownFinalRate.recordAmount(weight * newFinalCost, weight * gapMillis);
+        meanFinalRate.recordAmount(weight * cost / validatorCount, weight * gapMillis);
+        newFinalCost = 0;
+    }
+
+    double computeWindowCost() {
+        return switch (state) {
+            case USUAL -> USUAL_FACTOR * computeOverloadWindowCost();
+            case SURGE -> computeSurgeWindowCost();
+            case OVERLOAD -> computeOverloadWindowCost();
+        };
+    }
+
+    double computeSurgeWindowCost() {
+        return SURGE_FACTOR * computeOverloadWindowCost();
+    }
+
+    /** A validator without traffic of its own gets the mean validator's window, because gateways may fail over to it. */
+    private double computeOverloadWindowCost() {
+        return getBaseCost()
+                + WINDOW_MILLIS * Math.max(ownFinalRate.getAmountPerMilli(), meanFinalRate.getAmountPerMilli());
+    }
+
+    /** What both limits leave, if they are multiplied by limitFactor. The merge delay is no backlog, so it raises them. */
+    double computeRoom(double limitFactor) {
+        double windowCost = limitFactor * computeWindowCost();
+        double intakeCost = Math.min(
+                INTAKE_FRACTION * windowCost,
+                limitFactor * unitCost * (state == State.USUAL ? USUAL_INTAKE_UNIT_COUNT : MAX_INTAKE_UNIT_COUNT));
+        return Math.min(delayedCost, INTAKE_FRACTION * windowCost)
+                + Math.min(windowCost - outstandingCost, intakeCost - queuedCost);
+    }
+
+    /** What the own member's reserve leaves, whatever other members have sent. */
+    double computeReserveRoom(double limitFactor) {
+        return Math.max(limitFactor * computeWindowCost(), OWN_RESERVE_MILLIS * meanUnitRate.getAmountPerMilli())
+                - ownMemberCost;
+    }
+}

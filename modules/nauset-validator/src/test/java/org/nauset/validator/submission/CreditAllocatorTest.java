@@ -1,0 +1,268 @@
+package org.nauset.validator.submission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.port.ClusterLoad;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.grpc.Credit;
+import org.nauset.protocol.grpc.Credit.Supply;
+import org.nauset.protocol.grpc.CreditRequest;
+import org.nauset.validator.submission.CreditStatistics.Limit;
+
+/** Validator 0 of four. The tests set the outstanding cost themselves, in place of a queue. */
+final class CreditAllocatorTest {
+    private static final Committee COMMITTEE =
+            DealtCluster.dealLocalCluster(4, 0, new Random(1)).genesis().createCommittee();
+    private static final int PAYMENT_COST = 428;
+    private static final int ROUND_MILLIS = 50;
+    private static final int USUAL_ROUND_COUNT = 100;
+    private static final int FILLING_MEMBER = 3;
+
+    private final ManualClock clock = new ManualClock();
+    private final CreditAllocator allocator = new CreditAllocator(0, clock);
+    /** In the order in which their limits rose above what they had sent. */
+    private final List<Stream> grantedStreams = new ArrayList<>();
+
+    private final class Stream implements CreditAccount.Listener {
+        final CreditAccount account;
+        final List<Credit> credits = new ArrayList<>();
+        long sentCost;
+        int repaymentCount;
+
+        Stream(int memberIndex) {
+            account = allocator.openAccount(memberIndex, this);
+        }
+
+        boolean sendPayments(int count, CreditRequest request) {
+            sentCost += (long) count * PAYMENT_COST;
+            return allocator.recordRequest(
+                    account, (long) count * PAYMENT_COST, count == 0 ? 0 : PAYMENT_COST, request);
+        }
+
+        Stream requestCredit(int cost, boolean hasPriority) {
+            sendPayments(
+                    0,
+                    CreditRequest.newBuilder()
+                            .setCost(cost)
+                            .setHasPriority(hasPriority)
+                            .build());
+            return this;
+        }
+
+        long getCredit() {
+            return credits.getLast().getLimit() - sentCost;
+        }
+
+        Supply getSupply() {
+            return credits.getLast().getSupply();
+        }
+
+        @Override
+        public void handleCredit(Credit credit) {
+            credits.add(credit);
+            if (getCredit() > 0) {
+                grantedStreams.add(this);
+            }
+        }
+
+        @Override
+        public void handleRepayment() {
+            repaymentCount++;
+        }
+    }
+
+    CreditAllocatorTest() {
+        allocator.setCommittee(COMMITTEE);
+    }
+
+    @Test
+    void renewsStandingCreditBeforeItRunsOutWithFewResponses() {
+        Stream stream = new Stream(1);
+        for (int index = 0; index < 10_000; index++) {
+            clock.advanceTime(1);
+            assertThat(stream.sendPayments(1, CreditRequest.getDefaultInstance()))
+                    .isTrue();
+            assertThat(stream.getCredit()).isGreaterThan(100 * PAYMENT_COST);
+        }
+
+        assertThat(stream.credits)
+                .hasSizeLessThan(50)
+                .extracting(Credit::getSupply)
+                .containsOnly(Supply.STANDING);
+    }
+
+    @Test
+    void withdrawsStandingCreditWhileTheWindowIsFull() {
+        Stream stream = new Stream(1).requestCredit(1, false);
+        fillWindow();
+
+        // These were sent before the gateway could know.
+        assertThat(stream.sendPayments(1, CreditRequest.getDefaultInstance())).isTrue();
+        assertThat(stream.getSupply()).isEqualTo(Supply.SCARCE);
+        assertThat(stream.getCredit()).isZero();
+        assertThat(stream.sendPayments(100, CreditRequest.getDefaultInstance())).isTrue();
+        assertThat(allocator.getInitialLimit(1)).isZero();
+        assertThat(allocator.getStatistics().limits()).containsExactly(Limit.FINALITY_LATENCY);
+
+        emptyWindow();
+        runRounds(1000, USUAL_ROUND_COUNT);
+        assertThat(stream.requestCredit(1, false).getSupply()).isEqualTo(Supply.STANDING);
+        assertThat(allocator.getStatistics().limits()).isEmpty();
+    }
+
+    @Test
+    void grantsToTheLightestMemberFirstAndThenByPriorityAndAge() {
+        ClusterUsage usage = new ClusterUsage(0);
+        usage.setCommittee(COMMITTEE);
+        usage.recordBlock(new long[] {0, 5000, 1000, 0}, 0);
+        allocator.recordBlock(6000, usage);
+        fillWindow();
+        Stream first = new Stream(1).requestCredit(PAYMENT_COST, false);
+        Stream second = new Stream(1).requestCredit(PAYMENT_COST, false);
+        Stream firstResend = new Stream(1).requestCredit(PAYMENT_COST, true);
+        Stream secondResend = new Stream(1).requestCredit(PAYMENT_COST, true);
+        Stream light = new Stream(2).requestCredit(PAYMENT_COST, false);
+        allocator.closeAccount(new Stream(2).requestCredit(PAYMENT_COST, false).account);
+        assertThat(grantedStreams).isEmpty();
+
+        emptyWindow();
+
+        assertThat(grantedStreams).containsExactly(light, firstResend, secondResend, first, second);
+    }
+
+    @Test
+    void countsUnusedGrantsUntilTheyExpire() {
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(10_000, false);
+        emptyWindow();
+        assertThat(stream.getCredit()).isEqualTo(10_000);
+        assertThat(allocator.getStatistics().usedCost()).isEqualTo(10_000);
+
+        runRounds(1000, USUAL_ROUND_COUNT);
+
+        assertThat(allocator.getStatistics().usedCost()).isZero();
+    }
+
+    @Test
+    void hoardedGrantsCauseNoShortageForOtherMembers() {
+        fillWindow();
+        List<Stream> hoarders = List.of(new Stream(1), new Stream(1), new Stream(1));
+        hoarders.getFirst().requestCredit(-1, true);
+        emptyWindow();
+        for (int index = 0; index < 20; index++) {
+            hoarders.forEach(hoarder -> hoarder.requestCredit(-1, true));
+            runRounds(900, USUAL_ROUND_COUNT);
+        }
+
+        assertThat(new Stream(2).requestCredit(PAYMENT_COST, false).getSupply()).isEqualTo(Supply.STANDING);
+    }
+
+    @Test
+    void suspendsAClientWithoutCreditOnlyDuringAShortageAndSendsItNoCredit() {
+        Stream stream = new Stream(1);
+        assertThat(stream.sendPayments(1000, null)).isTrue();
+        fillWindow();
+        assertThat(stream.sendPayments(1000, null)).isFalse();
+        runRounds(2000, USUAL_ROUND_COUNT);
+        assertThat(stream.repaymentCount).isZero();
+
+        emptyWindow();
+
+        assertThat(stream.repaymentCount).isEqualTo(1);
+        assertThat(stream.credits).isEmpty();
+        assertThat(allocator.getStatistics().overdraftCount()).isEqualTo(1);
+    }
+
+    @Test
+    void suspendsAStreamThatExceedsItsGrantByMoreThanTheLastEnvelope() {
+        fillWindow();
+        new Stream(1).requestCredit(0, false);
+        Stream honest = new Stream(1).requestCredit(PAYMENT_COST + 1, false);
+        Stream excessive = new Stream(1).requestCredit(PAYMENT_COST, false);
+        emptyWindow();
+        fillWindow();
+
+        assertThat(honest.sendPayments(2, CreditRequest.getDefaultInstance())).isTrue();
+        assertThat(excessive.sendPayments(2, CreditRequest.getDefaultInstance()))
+                .isFalse();
+    }
+
+    @Test
+    void reportsAnOverloadWithinTwoRoundsOfASurge() {
+        runRounds(20_000, USUAL_ROUND_COUNT);
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+
+        runRounds(2 * ROUND_MILLIS, 10 * USUAL_ROUND_COUNT);
+
+        assertThat(stream.getSupply()).isEqualTo(Supply.OVERLOADED);
+        assertThat(allocator.isMemberOverloaded(1)).isTrue();
+        assertThat(allocator.isMemberOverloaded(2)).isFalse();
+    }
+
+    @Test
+    void reportsNoOverloadAfterAPauseUnlessTheShortageLasts() {
+        runRounds(20_000, USUAL_ROUND_COUNT);
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+        clock.advanceTime(10_000);
+        runRounds(ROUND_MILLIS, USUAL_ROUND_COUNT);
+
+        runRounds(10_000, 2 * USUAL_ROUND_COUNT);
+        assertThat(stream.credits).extracting(Credit::getSupply).containsOnly(Supply.SCARCE);
+
+        runRounds(3000, 2 * USUAL_ROUND_COUNT);
+        assertThat(stream.getSupply()).isEqualTo(Supply.OVERLOADED);
+    }
+
+    @Test
+    void reportsNoOverloadJustAfterItsStart() {
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+
+        runRounds(5000, USUAL_ROUND_COUNT);
+
+        assertThat(stream.getSupply()).isEqualTo(Supply.SCARCE);
+    }
+
+    @Test
+    void withdrawsStandingCreditFromLateEventLoopsButNotAfterAPauseOfTheProcess() {
+        Stream stream = new Stream(1);
+        assertThat(allocator.tryStartLoopProbe()).isTrue();
+        clock.advanceTime(2000);
+        runRounds(ROUND_MILLIS, USUAL_ROUND_COUNT);
+        allocator.endLoopProbe();
+        assertThat(stream.requestCredit(1, false).getSupply()).isEqualTo(Supply.STANDING);
+
+        assertThat(allocator.tryStartLoopProbe()).isTrue();
+        runRounds(300, USUAL_ROUND_COUNT);
+
+        assertThat(stream.requestCredit(1, false).getSupply()).isEqualTo(Supply.SCARCE);
+        assertThat(stream.getCredit()).isEqualTo(1);
+        assertThat(allocator.getStatistics().limits()).containsExactly(Limit.CLIENT_CPU);
+    }
+
+    /** Also beyond the headroom of light members. */
+    private void fillWindow() {
+        allocator.addOutstandingCost(FILLING_MEMBER, 10 << 20);
+    }
+
+    private void emptyWindow() {
+        allocator.addOutstandingCost(FILLING_MEMBER, -(10 << 20));
+        allocator.recordUnit(null);
+    }
+
+    /** Own units have a latency of 1 s. */
+    private void runRounds(int durationMillis, int instructionCount) {
+        for (int index = 0; index < durationMillis / ROUND_MILLIS; index++) {
+            clock.advanceTime(ROUND_MILLIS);
+            allocator.recordRound(new ClusterLoad(instructionCount, instructionCount, 0, 0), 1000);
+            allocator.recordUnit(null);
+        }
+    }
+}

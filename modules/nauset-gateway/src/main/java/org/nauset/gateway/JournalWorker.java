@@ -3,6 +3,7 @@ package org.nauset.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,7 @@ final class JournalWorker {
     /** Only the thread uses it. */
     private final List<Request> stepRequests = new ArrayList<>();
 
-    private volatile DurableStatus status;
+    private volatile @Nullable DurableStatus closedStatus;
     private volatile boolean isDraining;
     private volatile boolean isClosing;
 
@@ -48,7 +49,6 @@ final class JournalWorker {
         machine = new GatewayStateMachine(context, wakeUpSignal::release);
         this.journalStallReader = journalStallReader;
         this.portCloser = portCloser;
-        status = machine.getStatus();
     }
 
     /** Throws a permanent failure that occurs within timeout. */
@@ -83,7 +83,7 @@ final class JournalWorker {
     }
 
     DurableStatus getStatus() {
-        DurableStatus current = status;
+        DurableStatus current = Objects.requireNonNullElse(closedStatus, machine.getStatus());
         if (isDraining) {
             return new DurableStatus(
                     Phase.CLOSED, "the gateway is stopping", current.pendingCount(), current.gateway());
@@ -130,13 +130,14 @@ final class JournalWorker {
     }
 
     private void runSteps() throws InterruptedException {
-        while (!isClosing && !(isDraining && requests.isEmpty() && status.pendingCount() == 0)) {
+        while (!isClosing
+                && !(isDraining && requests.isEmpty() && machine.getStatus().pendingCount() == 0)) {
             wakeUpSignal.drainPermits();
             requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
             boolean hasMoreEvents = machine.runStep(stepRequests);
             stepRequests.clear();
-            status = machine.getStatus();
-            if (status.phase() == Phase.ACTIVE || status.phase() == Phase.STANDBY) {
+            Phase phase = machine.getStatus().phase();
+            if (phase == Phase.ACTIVE || phase == Phase.STANDBY) {
                 startResult.complete(true);
             }
             if (requests.isEmpty() && !hasMoreEvents) {
@@ -147,7 +148,7 @@ final class JournalWorker {
     }
 
     private void refuseRequests(String detail) {
-        status = new DurableStatus(Phase.CLOSED, detail, 0, null);
+        closedStatus = new DurableStatus(Phase.CLOSED, detail, 0, null);
         requests.drainTo(stepRequests);
         stepRequests.forEach(request -> request.refuseAsUnavailable(detail));
     }

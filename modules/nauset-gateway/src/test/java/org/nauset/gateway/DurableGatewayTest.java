@@ -107,6 +107,20 @@ class DurableGatewayTest extends GatewayFixture {
     }
 
     @Test
+    void statusShowsTheLossOfTheJournalBeforeARequestIsRefusedForIt() throws Exception {
+        DurableGateway gateway = openGateway(addFaults(getJournal("a")));
+        waitForPhase(gateway, Phase.ACTIVE);
+        faults.resumeSignal = new CountDownLatch(1);
+        faults.nextInsertFault.set(DatabaseFaults.CommitFault.ROLLED_BACK);
+
+        CompletableFuture<Phase> phaseAtRefusal = gateway.submit("k0", createPayload(0))
+                .handle((submission, failure) -> gateway.getStatus().phase());
+        faults.resumeSignal.countDown();
+
+        assertThat(waitForResult(phaseAtRefusal)).isEqualTo(Phase.CONNECTING);
+    }
+
+    @Test
     void commitWithAnUnknownResultOrdersOnce() throws Exception {
         DurableGateway gateway = openGateway(addFaults(getJournal("a")));
         for (DatabaseFaults.CommitFault fault : DatabaseFaults.CommitFault.values()) {

@@ -33,7 +33,7 @@ public final class GatewayStateMachine implements AutoCloseable {
     private final InstanceContext context;
     private final Runnable wakeUpHandler;
     private final TakeoverTimer takeoverTimer = new TakeoverTimer();
-    private DurableStatus status = new DurableStatus(Phase.CONNECTING, "the gateway is starting", 0, null);
+    private volatile DurableStatus status = new DurableStatus(Phase.CONNECTING, "the gateway is starting", 0, null);
     private @Nullable JournalHolder holder;
     /** Until then, a failure of the journal is an error of the configuration. */
     private boolean hasStarted;
@@ -76,6 +76,7 @@ public final class GatewayStateMachine implements AutoCloseable {
         return false;
     }
 
+    /** Thread-safe. It shows the loss of the journal before any request is refused for that. */
     public DurableStatus getStatus() {
         return status;
     }

@@ -193,8 +193,11 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
     start_seconds = time.monotonic()
     check_contains("approval", cluster.approve_change("--protocol-version 4"), "Warning: clients of [member-0, member-1")
     cluster.wait_for_epoch()
+    # Each waits 3 s for its pending payments, which must not prolong another's pause.
     for gateway in restarted_gateways:
-        gateway.stop_instance(gateway.previous_instance)
+        gateway.previous_instance.process.terminate()
+    for gateway in restarted_gateways:
+        cluster.wait_for_exit(gateway.previous_instance, None)
         gateway.start_instance(CURRENT)
     for gateway in gateways:
         gateway.wait_for_receipts()

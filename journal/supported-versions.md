@@ -40,3 +40,15 @@ Version 4 changed the cluster ID again, and two more limits turned out to be fit
 0 and 7 in version 4. `FloodPacingTest` allowed 6 uncertified rounds; the maxima of 8 seeds were 9, 7 and six times 6. Both now apply the old limit to the median of five seeds, including the old one, and a wider limit to the worst.
 
 Installing a ceremony of 0.3.0 with this release wrote a genesis of format 1 with the new field, which 0.3.0 then refused. Format 1 is now written without it.
+
+## The pause of HTTP payments
+
+`scripts/test-upgrade` reports the longest interval without a receipt around the activation. Each journal had four pending payments. The machine was saturated by other work, and the JVMs had no start-up cache.
+
+| Switch | Pauses in seconds | Target |
+|---|---|---|
+| PostgreSQL, with the standby started beforehand | 1.5, 2.2, 3.4 | 10 |
+| SQLite, by a restart | 6.5, 9.4, 9.5, 16.2, 17.9 | 10 |
+| PostgreSQL, by a late restart | 10.0, 13.3 | |
+
+In the restart of 9.5 s, the new instance took the journal 8.1 s after the activation and was active 0.9 s later, so stopping and starting the processes is the cost. An idle machine was not measured.

@@ -120,8 +120,7 @@ class ClusterRunTest {
         JsonNode summary = startLab("merge", scenario, "--results-dir", results).waitForSummary();
 
         assertEverythingFinalized(summary);
-        // Epoch 1 activates the newest protocol version.
-        assertThat(summary.path("final_epoch").intValue()).isEqualTo(2);
+        assertThat(summary.path("final_epoch").intValue()).isEqualTo(1);
     }
 
     @Test

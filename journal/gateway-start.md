@@ -24,3 +24,18 @@ The first version trusted one validator's `NOT_FOUND`, so a liar could turn an o
 exceeds that bound now needs f + 1 such answers; only the application can trigger that cost. Any other equal payload below the start's ordinal
 fails its future instead of guessing. If the start is plausible and the first
 validator hides the history, or two processes sign the same bytes at once, only a unique reference in the payload tells them apart.
+
+## Parallel handshakes from 128 envelopes
+
+After the change to protocol version 4, the model's cold start had a p99 of 3,020 ms from the first quorum. Seed 1 had met the promise only narrowly, and other
+seeds missed it too. The p99 in ms:
+
+| Change | Seed 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| None | 3,020 | 3,120 | 3,050 | 2,770 | 2,640 | 2,790 |
+| A timeout of 1.5 s in place of 2 s after an outage | 2,920 | 3,190 | 3,130 | 2,750 | 2,690 | 2,880 |
+| The next handshake after 0.7 s in place of 1 s | 2,720 | 3,010 | 3,030 | 2,770 | 2,600 | 2,800 |
+| **Two handshakes from 128 open envelopes in place of 256** | 2,660 | 3,020 | 2,920 | 2,710 | 2,580 | 2,740 |
+| From 64 | 2,710 | 3,040 | 2,760 | 2,820 | 2,530 | 2,640 |
+
+Only 128 improves every seed, and it adds no handshakes. Seed 2 still misses the promise by 20 ms.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.lab.model.ModelMeasurements.Summary;
 import org.nauset.lab.model.ModelScenario.Incident;
 import org.nauset.lab.model.ModelScenario.Network;
@@ -178,7 +177,6 @@ class GatewayRoutingTest {
     }
 
     @Test
-    @ExpectedToFail
     void startsAColdClusterWhoseGatewaysAssignNumbers() {
         assertThat(runScenario(createScenario(Incident.COLD_START_WITH_WARM_UP, Network.ATLANTIC))
                         .settledP99Millis())

@@ -51,7 +51,7 @@ final class LinkPool {
     private static final int FIRST_FAILOVER_LINK_COUNT = 3;
 
     /** From this many open envelopes a gateway may have two recent handshakes, and one more for each factor of four. */
-    private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 256;
+    private static final int PARALLEL_HANDSHAKE_ENVELOPE_COUNT = 128;
 
     private static final int OUTAGE_FAILURE_COUNT = 3;
     private static final long MIN_RECONNECT_MILLIS = 25;

@@ -91,13 +91,22 @@ The constants still changed between these runs. None meets 3 s. `cpu-saturation`
 
 | Real processes | 0.3.0: p99 in s; final/s | Credit |
 |---|---|---|
-| `cpu-saturation` | unfinished; 3,154 | 4.2; 8,453 |
+| `cpu-saturation` | unfinished; 3,154 | 4.2; 8,453, and last 4.7; 8,064 |
 | `link-limit` | unfinished; 920 | 4.5; 2,533, and with a window of 0.9 s 6.5; 2,300 |
-| `slow-disk` | 6.0; 3,946 | 4.0; 3,921 with two base costs and 1.1 s, and 5.6; 2,697 with one and 0.9 s |
+| `slow-disk` | 6.0; 3,946 | 4.0; 3,921 with two base costs and 1.1 s, and 5.6; 2,697 with one and 0.9 s; last 5.6; 3,185 |
 | `faults-in-turn`, with its 5 s pause | 5.2; nothing refused | 5.3; nothing refused |
 | `cpu-capacity` | 27.8; 2,643 | Not run |
-| `cpu-jump` | unfinished; 4,994 | Not run |
-| `cold-overload` | 35.4; 6,324 | Not run |
+| `cpu-jump` | unfinished; 4,994 | 5.2; 14,247; 1.8% of light members refused, against 3.4% |
+| `cold-overload` | 35.4; 6,324 | 25.2; 5,261; 15% of light members refused, against 1.8% |
+
+| Model: worst window; settled p99 in s; lowest rate in 1,000/s | The client of 0.3.0 | Credit |
+|---|---|---|
+| Standard load | 0.43; 0.40; 39 | 0.45; 0.41; 39 |
+| Burst to 1.2× | 5.2; 1.4; 253 | 2.3; 1.7; 229 |
+| 1.2×, Zipf | 3.6; 2.1; 181 | 2.9; 1.9; 168 |
+| Jump to 3× | 14.4; 2.9; 232 | 5.4; 2.6; 250 |
+| 3×, uniform | 10.2; 3.4; 173 | 4.5; 3.0; 187 |
+| 3×, Zipf | over 30; 3.4; 183 | 25.4; 2.5; 187 |
 
 In the model, half of the heavy members ignored credit and got 52% of the heavy members' receipts; the light members lost nothing. With f members hoarding grants
 and f validators frozen, nothing was refused and the latency did not change. Hoarders during a jump to 3× lowered the rate from 265,000 to 215,000/s.
@@ -106,11 +115,13 @@ and f validators frozen, nothing was refused and the latency did not change. Hoa
 
 1. **Slow rounds refuse.** Without duplicate skipping, rounds of 215 ms refused 2,010 instructions and mixed lies on `global` 501. Probably duplicates count as a surplus, so the
    detector sees a surge. Earlier versions with a larger surge window refused nothing in these cases with duplicate skipping.
+   Ignoring a surplus of up to 50%, and requiring 10 waiting units in place of 3, cut later counts from 2,927 and 1,489 to 1,956 and 139. So that is not the whole cause.
 2. **The onset.** A synchronous `submit` accepts everything for the 0.5 to 1 s until the gateway knows. That backlog takes 4 to 5 s at three times the capacity, and over 20 s for the
    busiest gateway of a Zipf load, because its member is served last. Serving old requests of heavy members first is untried.
 3. **The window has one target latency.** A slow disk needs a larger window than a narrow link. Only the send queues can tell the two apart.
 4. **Clients without credit** are suspended only with the patch. They then get no refusals: with half of the heavy members on such clients, the worst window was 17 s.
-5. Not built: one batched envelope per grant for a slow key; new instructions ahead of a pause's backlog; members that hoard credit in the lab; the TypeScript client.
+5. **Tests that fail with the patch:** those of item 1; `SlowClusterRefusalTest`, by 100 ms; and, depending on the constants, the cold start, `busyGatewaysSpreadOverNearValidators` and one seed of the jump.
+6. Not built: one batched envelope per grant for a slow key; new instructions ahead of a pause's backlog; members that hoard credit in the lab; the TypeScript client.
    `SendWindow`, `CongestionMonitor` and fullness remain.
 
 The patch also runs the gateway model on the production queue. That alone takes the pause of 6 of 16 validators from under 8 s to 8.38 s with the client of 0.3.0,

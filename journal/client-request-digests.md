@@ -25,7 +25,8 @@ validators must deny the number after each has reported it as closed. A denial f
 **Wrong guesses.**
 
 - That the freshness proof only established ownership. It was also a new gateway's failover: once its first link was late, it asked all links at once. Without it, 9 of the
-  17 cases of `SilentLinkTest` missed their 2.5 s. A gateway without a receipt now copies its oldest late envelopes to every ready link.
+  17 cases of `SilentLinkTest` missed their 2.5 s. A gateway without a receipt now copies its oldest late envelopes to every ready link. A first attempt also required a late link, and
+  left 7 cases at 3,370 ms: a resend to the only link makes that link ready again.
 - That ordinals count sequence numbers. `GatewayStart.discover` waited until its timeout for one missing receipt per `open_session` entry. It now counts the closed
   numbers that validators report. The receipt stream had the same assumption: it lowered a saved ordinal above the next sequence number, and could so start at a pruned
   receipt. The reported session count now raises that bound, but never above the saved ordinal.

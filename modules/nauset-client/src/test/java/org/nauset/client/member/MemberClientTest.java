@@ -52,11 +52,15 @@ class MemberClientTest {
     @Test
     void reportsAFinalEnrolmentWhoseRevocationCheckFails() throws IOException {
         try (FakeCluster cluster = new FakeCluster(4, 1)) {
-            cluster.getValidators().subList(1, 4).forEach(validator -> validator.crash());
+
             MemberClient member = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0));
             ClientIdentity identity = Credentials.create(CallerRole.READER, 0, new byte[32])
                     .getCaller()
                     .toIdentity();
+
+            // Otherwise a cold JVM would have to get the receipt within the short timeout.
+            member.enrolClient(identity, FakeCluster.TIMEOUT);
+            cluster.getValidators().subList(1, 4).forEach(validator -> validator.crash());
 
             assertThatThrownBy(() -> member.enrolClient(identity, Duration.ofSeconds(10)))
                     .hasMessageStartingWith(

@@ -422,9 +422,13 @@ final class LinkPool {
         }
     }
 
-    /** Whether a link of a gateway without a receipt is late, although validators have time for handshakes. */
-    boolean needsFirstFailover() {
-        return !hasHadInclusion && wasHandshakeFast && !indicatesOutage() && findNearest(LinkPool::isLate) != null;
+    /** Whether no envelope has been included yet, although validators have time for handshakes. */
+    boolean isNewInResponsiveCluster() {
+        return !hasHadInclusion && wasHandshakeFast && !indicatesOutage();
+    }
+
+    private boolean needsFirstFailover() {
+        return isNewInResponsiveCluster() && findNearest(LinkPool::isLate) != null;
     }
 
     private static boolean isLate(Link link) {

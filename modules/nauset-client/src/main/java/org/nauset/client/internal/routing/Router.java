@@ -157,7 +157,7 @@ public final class Router {
                 || pool.findNearest(Link::isReady) == null) {
             sendQueued(true, nowMillis);
         }
-        if (pool.needsFirstFailover()) {
+        if (pool.isNewInResponsiveCluster()) {
             hedgeFirstEnvelopes(nowMillis);
         }
         sources.updateSources(selector.findPrimary(), nowMillis);

@@ -77,7 +77,7 @@ public final class OtherEpochSync {
             return context.getNowMillis();
         }
         if (startPoll() && !snapshotDownloads.installSnapshotIfConfirmed(peerHeights.getConfirmedHeight())) {
-            if (!isRemoved && !snapshotDownloads.isRunning(SyncSources.REQUEST_TIMEOUT_MILLIS)) {
+            for (int count = isRemoved ? 0 : snapshotDownloads.countMissingSources(); count > 0; count--) {
                 requestSnapshot();
             }
             if (next == null) {
@@ -116,13 +116,13 @@ public final class OtherEpochSync {
         if (peerHeights.getConfirmedHeight() < startHeight) {
             return;
         }
-        int source = snapshotRotation.selectSource(sources.listCandidates().stream()
+        SyncSources.Candidate source = snapshotRotation.selectSource(sources.listCandidates().stream()
                 .filter(candidate -> candidate.status().snapshotHeight() >= startHeight
                         && !snapshotRotation.isTried(candidate.peer()))
                 .toList());
-        if (source != SnapshotRotation.NO_SOURCE) {
-            snapshotRotation.recordRequest(source);
-            snapshotDownloads.startDownload(source);
+        if (source != null) {
+            snapshotRotation.recordRequest(source.peer());
+            snapshotDownloads.startDownload(source.peer());
         }
     }
 

@@ -1,5 +1,6 @@
 package org.nauset.consensus.sync;
 
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -11,8 +12,6 @@ import org.nauset.consensus.sync.SyncSources.Candidate;
  * ratings and claim any heights, so only the first choice of a rotation is by rating, and the others are random.
  */
 final class SnapshotRotation {
-    static final int NO_SOURCE = -1;
-
     private final int faultBound;
     private final RandomGenerator random;
     private final BitSet triedPeers = new BitSet();
@@ -27,20 +26,20 @@ final class SnapshotRotation {
     }
 
     /**
-     * Returns a tried peer only if candidates has no other, and NO_SOURCE if it is empty.
+     * Returns a tried peer only if candidates has no other, and null if it is empty.
      *
      * @param candidates best rating first
      */
-    int selectSource(List<Candidate> candidates) {
+    @Nullable Candidate selectSource(List<Candidate> candidates) {
         if (candidates.isEmpty()) {
-            return NO_SOURCE;
+            return null;
         }
         List<Candidate> untried = candidates.stream()
                 .filter(candidate -> !isTried(candidate.peer()))
                 .toList();
         return triedPeers.isEmpty() || untried.isEmpty()
-                ? candidates.getFirst().peer()
-                : untried.get(random.nextInt(untried.size())).peer();
+                ? candidates.getFirst()
+                : untried.get(random.nextInt(untried.size()));
     }
 
     void recordRequest(int peer) {

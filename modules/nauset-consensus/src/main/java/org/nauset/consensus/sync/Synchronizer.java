@@ -1,5 +1,6 @@
 package org.nauset.consensus.sync;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -72,7 +73,7 @@ public final class Synchronizer {
     private static final long CLUSTER_PROGRESS_MILLIS = 2000;
     /** Without a block for this long, neither downloads nor a queue on the link are known to make progress. */
     private static final long BLOCK_TIMEOUT_MILLIS = 3000;
-    /** The next block or a snapshot is requested from a second peer once the first has sent nothing for about this long. */
+    /** The next block is requested from a second peer once the first has sent nothing for about this long. */
     private static final long HEDGE_MILLIS = 600;
 
     /** After this long without the next block, a snapshot is requested too: the peers ahead may all have skipped it. */
@@ -371,15 +372,8 @@ public final class Synchronizer {
             return;
         }
         if (chain.getCertifiedHeight() < targetHeight || isFarBehind()) {
-            List<Candidate> candidates = sources.listCandidates();
-            int snapshotSource = selectSnapshotSource(candidates);
-            for (Candidate candidate : candidates) {
-                if (candidate.peer() == snapshotSource) {
-                    requestSnapshot(candidate);
-                } else {
-                    requestBlocks(candidate);
-                }
-            }
+            requestSnapshots();
+ sources.listCandidates().forEach(this::requestBlocks);
         }
 
         // A joining validator's sources need their capacity for the newest blocks.
@@ -398,11 +392,8 @@ public final class Synchronizer {
         }
     }
 
-    /** Returns the peer to ask for a snapshot now, or NO_SOURCE. */
-    private int selectSnapshotSource(List<Candidate> candidates) {
-        if (snapshotDownloads.isRunning(HEDGE_MILLIS)) {
-            return SnapshotRotation.NO_SOURCE;
-        }
+    /** Returns the peer to ask for a snapshot now, if any. */
+    private @Nullable Candidate selectSnapshotSource(List<Candidate> candidates) {
         // Honest peers that serve blocks are rarely idle in the poll in which a liar's snapshot request ends.
         boolean hasBusyUntriedSource = sources.listDownloads(BlockDownload.class).stream()
                 .filter(download -> !download.isBackfill && !snapshotRotation.isTried(download.peer))
@@ -431,16 +422,22 @@ public final class Synchronizer {
 
     private boolean isSnapshotRetryDue(Candidate candidate) {
         return hasUsefulSnapshot(candidate)
-                && context.getNowMillis() >= snapshotRetryMillis
+                && (context.getNowMillis() >= snapshotRetryMillis || snapshotDownloads.isRunning())
                 && !snapshotRotation.isTried(candidate.peer());
     }
 
-    private void requestSnapshot(Candidate candidate) {
-        if (isSnapshotRetryDue(candidate)) {
-            snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
+    private void requestSnapshots() {
+        for (int count = snapshotDownloads.countMissingSources(); count > 0; count--) {
+            Candidate source = selectSnapshotSource(sources.listCandidates());
+            if (source == null) {
+                return;
+            }
+            if (isSnapshotRetryDue(source) && !snapshotDownloads.isRunning()) {
+                snapshotRetryMillis = context.getNowMillis() + SNAPSHOT_WAIT_MILLIS;
+            }
+            snapshotRotation.recordRequest(source.peer());
+            snapshotDownloads.startDownload(source.peer());
         }
-        snapshotRotation.recordRequest(candidate.peer());
-        snapshotDownloads.startDownload(candidate.peer());
     }
 
     private boolean hasRemovedNextBlock(Candidate candidate) {

@@ -254,7 +254,6 @@ class ByzantineSourceTest {
     }
 
     @Test
-    @ExpectedToFail("one snapshot download runs at a time, and padding looks like its progress")
     void catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload() {
         assertThat(measureCatchUpMillisBesidePaddingLiars()).isLessThan(3000);
     }

@@ -64,6 +64,11 @@ public final class LinkableUnits {
         return creator == ownIndex ? graph.findFirstUnit(round, creator) : linkableUnits.findFirst(round, creator);
     }
 
+    /** True if unit is admitted and not linkable. */
+    public boolean isWaiting(UnitReference unit) {
+        return waitingUnits.findValue(unit, WaitingUnit::getReference) != null;
+    }
+
     void addUnit(UnitState state) {
         WaitingUnit waiting = new WaitingUnit(state);
         if (checkConditions(waiting)) {

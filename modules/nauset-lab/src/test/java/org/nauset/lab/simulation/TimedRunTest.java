@@ -1,5 +1,7 @@
 package org.nauset.lab.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
@@ -49,6 +51,15 @@ class TimedRunTest {
                 .isLessThan(measureLatency(1, "--crashed 4").get("settled_block_ms") * 2 / 3);
     }
 
+    /** Without acknowledged parents, most instructions of these runs do not finish within 20 s. */
+    @ParameterizedTest
+    @ValueSource(strings = {"--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY", "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY,FALSE_ACKNOWLEDGEMENTS --shares-recipients --recipient-count 1", "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY,SELECTIVE_ACKNOWLEDGEMENTS --shares-recipients --recipient-count 2"})
+    void withheldFloodOnNarrowLinksKeepsTheLatencyLow(String lies) {
+        Map<String, Long> summary = measureLatency(1, 7, "--profile atlantic --seconds 4 --fault-at-seconds 3 --payload-bytes 300 --link-bytes-per-second 2500000 " + lies);
+
+        assertThat(summary.get("p99_ms")).isLessThan(1000);
+    }
+
     /** A round's 24 writes alone take 160 ms of such a host. The measured CPU time only adds to that. */
     @Test
     void shortageOfCpuSlowsTheBlocks() {
@@ -61,12 +72,16 @@ class TimedRunTest {
         assertThat(measureLatency(1, "--lie WITHHOLD")).containsEntry("block_requests", 0L);
     }
 
-    /** Asserts that every instruction finishes, because the percentiles omit the others. */
     private static Map<String, Long> measureLatency(long seed, String options) {
+        return measureLatency(seed, 13, "--profile global --seconds 15 " + options);
+    }
+
+    /** Asserts that every instruction finishes, because the percentiles omit the others. */
+    private static Map<String, Long> measureLatency(long seed, int validatorCount, String options) {
         TimedRun run = CommandLine.populateCommand(
-                new TimedRun(), ("--profile global --seconds 15 " + options).split(" ", -1));
+                new TimedRun(), options.split(" ", -1));
         StringWriter output = new StringWriter();
-        run.measureLatency(seed, 13, new PrintWriter(output));
+        run.measureLatency(seed, validatorCount, new PrintWriter(output));
         Map<String, Long> summary = Pattern.compile("\"(\\w+)\":(\\d+)")
                 .matcher(output.toString())
                 .results()

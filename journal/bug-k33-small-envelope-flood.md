@@ -96,3 +96,5 @@ One run each of the files in `scenarios/faults`, on commit `f9b1e019` and an oth
 | `flood-enrolments.json` | **4,487** |
 
 The second run used 15 cores on average. Its miss was not traced, and has no deterministic test.
+
+**Later.** The unattested flood is fixed by [acknowledged parents](acknowledged-parents.md).

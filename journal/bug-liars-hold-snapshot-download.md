@@ -29,3 +29,5 @@ the first on average if all peers are candidates. Concurrent downloads could rem
 and were not tried. `catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload` is expected to fail.
 On a 4 MB/s link, a tester (a model) saw one liar hold a request for 20 s, because padding extends the timeout while
 `isOwnLinkSlow` holds. By reading, the bound is 63 s. No fix was attempted, and no test covers this case.
+
+**Later.** The open part is replaced by [concurrent snapshot sources](snapshot-sources.md).

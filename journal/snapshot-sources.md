@@ -4,7 +4,8 @@
 With 5 liars of 16, the simulated catch-up took 9.4 s.
 
 **Decision.** Only whole chunks count as progress, and each explains 600 ms. For each further 600 ms, the downloads grow to 2, 6 and f + 1. So an honest source is asked after at most
-1.8 s, plus 600 ms per chunk that a liar has supplied. Sources that fail in turn count as one attempt. `catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload` now passes.
+1.8 s, plus 600 ms per chunk that a liar has supplied. Sources that fail in turn count as one attempt. `catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload` now passes,
+and `firstFSourcesThatStallDelayTheSnapshotByUnderThreeSeconds` has the worst draw, also with two chunks.
 
 | Rejected without building | Reason |
 |---|---|
@@ -14,4 +15,4 @@ With 5 liars of 16, the simulated catch-up took 9.4 s.
 | Different chunks from different sources | It needs certified chunk digests, and one height leased at all sources |
 
 **Limits.** Once f + 1 sources have shown that the own link is slow, a step takes 3 s, and only the two most advanced downloads continue, because all share that link.
-Liars can then cost 9 s. Neither that case nor liars beside a snapshot of several chunks has been measured.
+Liars can then cost 9 s. That figure is calculated, and no test covers the case.

@@ -451,7 +451,9 @@ public final class ConsensusCore implements EpochCore {
         @Override
         public void pushVariants(List<UnitReference> variants) {
             // No own unit links a variant that waits for acknowledgements, so no peer needs it.
-            fetchServer.pushVariants(variants.stream().filter(variant -> !acknowledgements.getLinkableUnits().isWaiting(variant)).toList());
+            fetchServer.pushVariants(variants.stream()
+                    .filter(variant -> !acknowledgements.getLinkableUnits().isWaiting(variant))
+                    .toList());
         }
 
         @Override

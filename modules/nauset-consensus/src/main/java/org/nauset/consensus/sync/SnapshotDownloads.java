@@ -77,9 +77,13 @@ final class SnapshotDownloads {
             attemptStartMillis = nowMillis;
         }
         long chunkMillis = sources.isOwnLinkSlow() ? SyncSources.REQUEST_TIMEOUT_MILLIS : CHUNK_MILLIS;
-        int receivedChunkCount = running.stream().mapToInt(download -> download.chunkCount).max().orElse(0);
-        int overdueChunkCount = Math.clamp((nowMillis - attemptStartMillis) / chunkMillis - receivedChunkCount, 0, SOURCE_COUNTS.size() - 1);
-        int sourceCount = Math.min(SOURCE_COUNTS.get(overdueChunkCount), context.cluster().getCommittee().getFaultBound() + 1);
+        int receivedChunkCount =
+                running.stream().mapToInt(download -> download.chunkCount).max().orElse(0);
+        int overdueChunkCount = Math.clamp(
+                (nowMillis - attemptStartMillis) / chunkMillis - receivedChunkCount, 0, SOURCE_COUNTS.size() - 1);
+        int sourceCount = Math.min(
+                SOURCE_COUNTS.get(overdueChunkCount),
+                context.cluster().getCommittee().getFaultBound() + 1);
         return Math.max(0, sourceCount - running.size());
     }
 
@@ -95,11 +99,11 @@ final class SnapshotDownloads {
         Checkpoint offered = reply.checkpoint();
         if (offered != null && !chain.canInstallSnapshot(offered.header().height())) {
             // A source that was only slower than a concurrent one is needed for the next blocks.
-            sources.finishDownload(download, download.requestMillis <= installedMillis ? Outcome.ABSENT : Outcome.FAILED);
+            sources.finishDownload(
+                    download, download.requestMillis <= installedMillis ? Outcome.ABSENT : Outcome.FAILED);
             return;
         }
-        if (offered == null
-                || (download.checkpoint != null && !download.checkpoint.equals(offered))) {
+        if (offered == null || (download.checkpoint != null && !download.checkpoint.equals(offered))) {
             sources.finishDownload(download, Outcome.FAILED);
             return;
         }
@@ -127,8 +131,8 @@ final class SnapshotDownloads {
                             snapshot.getHeight(),
                             context.getMemberIndex(download.peer));
                     chain.installSnapshot(snapshot);
-installedMillis = context.getNowMillis();
-attemptStartMillis = installedMillis;
+                    installedMillis = context.getNowMillis();
+                    attemptStartMillis = installedMillis;
                     return true;
                 }
             } else if (snapshot != null && context.getNowMillis() >= download.confirmationDeadlineMillis) {
@@ -160,7 +164,9 @@ attemptStartMillis = installedMillis;
     }
 
     private void continueDownload(SnapshotDownload download) {
-        long rank = sources.listDownloads(SnapshotDownload.class).stream().filter(other -> other.chunkCount >= download.chunkCount).count();
+        long rank = sources.listDownloads(SnapshotDownload.class).stream()
+                .filter(other -> other.chunkCount >= download.chunkCount)
+                .count();
         if (rank > MAX_SLOW_LINK_SOURCE_COUNT && sources.isOwnLinkSlow()) {
             sources.finishDownload(download, Outcome.ABSENT);
         } else {

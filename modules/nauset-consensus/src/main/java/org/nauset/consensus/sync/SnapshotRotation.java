@@ -1,9 +1,9 @@
 package org.nauset.consensus.sync;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.sync.SyncSources.Candidate;
 
@@ -30,7 +30,8 @@ final class SnapshotRotation {
      *
      * @param candidates best rating first
      */
-    @Nullable Candidate selectSource(List<Candidate> candidates) {
+    @Nullable
+    Candidate selectSource(List<Candidate> candidates) {
         if (candidates.isEmpty()) {
             return null;
         }

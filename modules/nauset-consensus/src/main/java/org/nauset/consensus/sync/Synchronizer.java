@@ -1,11 +1,11 @@
 package org.nauset.consensus.sync;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.block.BlockChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
@@ -373,7 +373,7 @@ public final class Synchronizer {
         }
         if (chain.getCertifiedHeight() < targetHeight || isFarBehind()) {
             requestSnapshots();
- sources.listCandidates().forEach(this::requestBlocks);
+            sources.listCandidates().forEach(this::requestBlocks);
         }
 
         // A joining validator's sources need their capacity for the newest blocks.

@@ -1,7 +1,5 @@
 package org.nauset.lab.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
@@ -10,6 +8,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Latencies here are in simulated time, so they do not depend on the machine. */
@@ -53,9 +53,18 @@ class TimedRunTest {
 
     /** Without acknowledged parents, most instructions of these runs do not finish within 20 s. */
     @ParameterizedTest
-    @ValueSource(strings = {"--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY", "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY,FALSE_ACKNOWLEDGEMENTS --shares-recipients --recipient-count 1", "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY,SELECTIVE_ACKNOWLEDGEMENTS --shares-recipients --recipient-count 2"})
+    @ValueSource(
+            strings = {
+                "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY",
+                "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY,FALSE_ACKNOWLEDGEMENTS --shares-recipients --recipient-count 1",
+                "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY,SELECTIVE_ACKNOWLEDGEMENTS --shares-recipients --recipient-count 2"
+            })
     void withheldFloodOnNarrowLinksKeepsTheLatencyLow(String lies) {
-        Map<String, Long> summary = measureLatency(1, 7, "--profile atlantic --seconds 4 --fault-at-seconds 3 --payload-bytes 300 --link-bytes-per-second 2500000 " + lies);
+        Map<String, Long> summary = measureLatency(
+                1,
+                7,
+                "--profile atlantic --seconds 4 --fault-at-seconds 3 --payload-bytes 300 --link-bytes-per-second 2500000 "
+                        + lies);
 
         assertThat(summary.get("p99_ms")).isLessThan(1000);
     }
@@ -78,8 +87,7 @@ class TimedRunTest {
 
     /** Asserts that every instruction finishes, because the percentiles omit the others. */
     private static Map<String, Long> measureLatency(long seed, int validatorCount, String options) {
-        TimedRun run = CommandLine.populateCommand(
-                new TimedRun(), options.split(" ", -1));
+        TimedRun run = CommandLine.populateCommand(new TimedRun(), options.split(" ", -1));
         StringWriter output = new StringWriter();
         run.measureLatency(seed, validatorCount, new PrintWriter(output));
         Map<String, Long> summary = Pattern.compile("\"(\\w+)\":(\\d+)")

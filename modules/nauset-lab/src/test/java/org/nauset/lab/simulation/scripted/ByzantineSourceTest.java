@@ -13,8 +13,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
@@ -31,6 +31,7 @@ import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.genesis.Genesis;
 
 /** Validator 0 catches up, and the peer that it asks first claims a false height and lies in every reply. */
 class ByzantineSourceTest {
@@ -256,6 +257,42 @@ class ByzantineSourceTest {
     @Test
     void catchesUpInUnderThreeSecondsBesideLiarsThatHoldTheSnapshotDownload() {
         assertThat(measureCatchUpMillisBesidePaddingLiars()).isLessThan(3000);
+    }
+
+    /** The worst draw: the first f sources stall at one chunk. No block arrives, as after retention. */
+    @ParameterizedTest
+    @CsvSource({"25, 1, 0", "7, 45000, 1"})
+    void firstFSourcesThatStallDelayTheSnapshotByUnderThreeSeconds(
+            int validatorCount, int gatewayCount, int stalledChunkIndex) {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = validatorCount;
+            script.gatewayCount = gatewayCount;
+            script.gcDepth = 10;
+            script.snapshotInterval = 30;
+        });
+        int faultBound = Genesis.computeFaultBound(validatorCount);
+        cluster.stopValidator(0);
+        cluster.waitForHeight(70);
+        Set<Integer> liars = new TreeSet<>();
+        cluster.dropDeliveries(delivery -> {
+            if (!(delivery.message() instanceof SnapshotRequest request)) {
+                return delivery.message() instanceof BlockReply;
+            }
+            if (liars.size() < faultBound) {
+                liars.add(delivery.recipient());
+            }
+            return liars.contains(delivery.recipient())
+                    && request.offset() == stalledChunkIndex * PeerMessage.SYNC_REPLY_BYTES;
+        });
+        cluster.startValidator(0);
+        cluster.waitUntil("the first request", () -> !liars.isEmpty());
+
+        cluster.runFor(1000);
+        assertThat(cluster.getStatus(0).certifiedHeight()).isLessThan(60);
+        cluster.runFor(2000);
+
+        assertThat(liars).hasSize(faultBound);
+        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThanOrEqualTo(60);
     }
 
     /** Validators 1 to 5 of 16 send padding instead of a snapshot, and no block arrives, as after retention. */

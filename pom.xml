@@ -16,8 +16,12 @@
     <module>modules/nauset-gateway</module>
     <module>modules/nauset-consensus</module>
     <module>modules/nauset-storage</module>
+    <module>modules/nauset-metrics</module>
     <module>modules/nauset-validator</module>
+    <module>modules/nauset-http</module>
+    <module>modules/nauset-admin</module>
     <module>modules/nauset-cli</module>
+    <module>modules/nauset-simulator</module>
     <module>modules/nauset-lab</module>
     <module>modules/nauset-fuzz</module>
   </modules>
@@ -93,7 +97,27 @@
       </dependency>
       <dependency>
         <groupId>org.nauset</groupId>
+        <artifactId>nauset-metrics</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nauset</groupId>
+        <artifactId>nauset-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nauset</groupId>
+        <artifactId>nauset-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nauset</groupId>
         <artifactId>nauset-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nauset</groupId>
+        <artifactId>nauset-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

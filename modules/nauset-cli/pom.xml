@@ -28,9 +28,12 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.eclipse.jetty</groupId>
-      <artifactId>jetty-server</artifactId>
-      <version>12.1.15</version>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-admin</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

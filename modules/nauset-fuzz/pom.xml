@@ -16,8 +16,12 @@
   <dependencies>
     <dependency>
       <groupId>org.nauset</groupId>
-      <artifactId>nauset-lab</artifactId>
-      <version>${project.version}</version>
+      <artifactId>nauset-admin</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-simulator</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

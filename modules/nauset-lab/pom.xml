@@ -11,12 +11,7 @@
   </parent>
 
   <artifactId>nauset-lab</artifactId>
-  <description>Simulator, load generator, link emulator, Byzantine validators and history checker. Not in the release archive.</description>
-
-  <properties>
-    <!-- Simulated disks are in the heap, and a flood writes over 1 GB to them. -->
-    <test.heap>4g</test.heap>
-  </properties>
+  <description>Load generator, link emulator, fault injection and history checker for clusters of processes. Not in the release archive.</description>
 
   <dependencies>
     <dependency>
@@ -47,6 +42,10 @@
     <dependency>
       <groupId>org.nauset</groupId>
       <artifactId>nauset-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-simulator</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

@@ -60,8 +60,8 @@
       <artifactId>jctools-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-metrics</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

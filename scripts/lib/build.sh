@@ -2,7 +2,7 @@
 
 source "$REPOSITORY_ROOT/scripts/lib/java.sh"
 
-JVM_OPTIONS_DIRECTORY=$REPOSITORY_ROOT/modules/nauset-cli/src/main/resources/org/nauset/cli/jvm
+JVM_OPTIONS_DIRECTORY=$REPOSITORY_ROOT/modules/nauset-admin/src/main/resources/org/nauset/admin/jvm
 
 run_maven() {
   command -v mvn >/dev/null || exit_with_error "the build needs Maven 3.8 or later (https://maven.apache.org)"

@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.nauset.admin.UsageException;
 import org.nauset.protocol.file.ConfigException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

@@ -4,13 +4,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.epoch.StoredProofs;
-import org.nauset.protocol.crypto.NativeKeyDecoder;
+import org.nauset.admin.MemberProfile;
+import org.nauset.admin.validator.StoredEpochs;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
-import org.nauset.validator.config.DirectorySecretStore;
 import picocli.CommandLine.Option;
 
 /** The {@code --epochs} option, as a picocli mixin. */
@@ -32,17 +31,14 @@ public final class EpochsOption {
         if (path == null) {
             return EpochChain.create(genesis);
         }
-        return Files.isDirectory(path) ? readKeyDirectory(path, genesis) : EpochProofFile.read(path, genesis);
+        return Files.isDirectory(path)
+                ? StoredEpochs.readKeyDirectory(path, genesis)
+                : EpochProofFile.read(path, genesis);
     }
 
     /** Like {@link MemberProfile#findMemberIndex(List, String)}, for members that are known only from {@link #readEpochs}. */
     public static int findMemberIndex(List<Member> members, String nameOrIndex) {
         return MemberProfile.findMemberIndex(
                 members, nameOrIndex, ". An added member needs --epochs with a file that was exported after it joined");
-    }
-
-    /** The proofs that a validator has stored. A missing directory has none. */
-    public static EpochChain readKeyDirectory(Path directory, Genesis genesis) {
-        return new StoredProofs(genesis, new DirectorySecretStore(directory), new NativeKeyDecoder()).getChain();
     }
 }

@@ -6,6 +6,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import org.nauset.admin.CommandException;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.JsonDocuments;
 

@@ -2,6 +2,7 @@ package org.nauset.cli;
 
 import java.util.Collections;
 import java.util.List;
+import org.nauset.admin.UsageException;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;

@@ -12,11 +12,11 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nauset.cli.cluster.ClusterLayout;
-import org.nauset.cli.cluster.LocalCluster;
-import org.nauset.cli.cluster.TestClusterOptions;
-import org.nauset.cli.cluster.TestClusterWriter;
-import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.admin.cluster.ClusterLayout;
+import org.nauset.admin.cluster.LocalCluster;
+import org.nauset.admin.cluster.TestClusterOptions;
+import org.nauset.admin.cluster.TestClusterWriter;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** Each mistake ends in one line that names its cause. */

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.admin.jvm.ValidatorJvm;
 
 /** The result of one nauset process. */
 record CommandResult(int exitCode, String output, String errors) {

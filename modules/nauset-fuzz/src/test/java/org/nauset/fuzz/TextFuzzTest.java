@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.nauset.cli.cluster.HostsFile;
+import org.nauset.admin.cluster.HostsFile;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.protocol.encoding.MalformedException;

@@ -9,8 +9,8 @@ import org.nauset.lab.history.ReadOrderCommand;
 import org.nauset.lab.load.LoadCommand;
 import org.nauset.lab.network.EmulateLinksCommand;
 import org.nauset.lab.plot.PlotCommand;
-import org.nauset.lab.simulation.SimulateCommand;
-import org.nauset.lab.simulation.dag.OrderDagCommand;
+import org.nauset.simulator.SimulateCommand;
+import org.nauset.simulator.dag.OrderDagCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 

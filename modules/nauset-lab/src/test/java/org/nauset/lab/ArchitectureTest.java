@@ -80,6 +80,16 @@ class ArchitectureTest {
                 .definedBy("org.nauset.storage..")
                 .layer("validator")
                 .definedBy("org.nauset.validator..")
+                .layer("gateway")
+                .definedBy("org.nauset.gateway..")
+                .layer("metrics")
+                .definedBy("org.nauset.metrics..")
+                .layer("http")
+                .definedBy("org.nauset.http..")
+                .layer("admin")
+                .definedBy("org.nauset.admin..")
+                .layer("simulator")
+                .definedBy("org.nauset.simulator..")
                 .layer("cli")
                 .definedBy("org.nauset.cli..")
                 .layer("lab")
@@ -93,14 +103,27 @@ class ArchitectureTest {
                 .whereLayer("storage")
                 .mayOnlyAccessLayers("protocol", "consensus")
                 .whereLayer("validator")
-                .mayOnlyAccessLayers("protocol", "consensus", "storage")
+                .mayOnlyAccessLayers("protocol", "consensus", "storage", "metrics")
+                .whereLayer("metrics")
+                .mayNotAccessAnyLayer()
+                .whereLayer("gateway")
+                .mayOnlyAccessLayers("protocol", "client")
+                .whereLayer("http")
+                .mayOnlyAccessLayers("protocol", "client", "gateway", "metrics")
+                .whereLayer("admin")
+                .mayOnlyAccessLayers("protocol", "client", "consensus", "storage", "validator")
+                .whereLayer("simulator")
+                .mayOnlyAccessLayers("protocol", "client", "gateway", "consensus", "storage", "validator")
+                .whereLayer("simulator")
+                .mayOnlyBeAccessedByLayers("lab")
                 .whereLayer("lab")
                 .mayNotBeAccessedByAnyLayer()
                 .check(CLASSES);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"protocol", "client", "consensus", "storage", "validator", "cli"})
+    @ValueSource(
+            strings = {"protocol", "client", "consensus", "storage", "validator", "gateway", "http", "admin", "cli"})
     void subpackagesOfAProductionModuleFormNoCycle(String module) {
         slices().matching("org.nauset." + module + ".(*)..")
                 .should()
@@ -180,14 +203,14 @@ class ArchitectureTest {
     }
 
     @Test
-    void labCodeIsOnlyInTheLabModule() {
+    void testSupportIsOnlyInTheLabAndTheSimulator() {
         for (JavaClass javaClass : CLASSES) {
             String module = javaClass.getPackageName().replaceAll("org\\.nauset\\.(\\w+).*", "$1");
             assertThat(javaClass.getSource().orElseThrow().getUri().toString()).contains("/nauset-" + module + "/");
         }
         noClasses()
                 .that()
-                .resideOutsideOfPackage("org.nauset.lab..")
+                .resideOutsideOfPackages("org.nauset.lab..", "org.nauset.simulator..")
                 .should()
                 .haveNameMatching(".*(Adversar|Byzantine|Lying|Lie\\b|Faulty|Simulat|Fake).*")
                 .orShould()

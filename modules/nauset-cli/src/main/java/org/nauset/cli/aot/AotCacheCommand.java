@@ -2,8 +2,8 @@ package org.nauset.cli.aot;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.nauset.cli.CommandException;
-import org.nauset.cli.jvm.AotCache;
+import org.nauset.admin.CommandException;
+import org.nauset.admin.jvm.AotCache;
 import picocli.CommandLine.Command;
 
 /** {@code nauset aot-cache}. */

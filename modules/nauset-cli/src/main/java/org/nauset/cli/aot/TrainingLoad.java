@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.nauset.cli.cluster.ClusterLayout;
+import org.nauset.admin.cluster.ClusterLayout;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;

@@ -1,7 +1,10 @@
 package org.nauset.cli.ceremony;
 
 import java.nio.file.Path;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
+import org.nauset.admin.ceremony.ExchangeDirectory;
+import org.nauset.admin.ceremony.MemberDirectory;
+import org.nauset.admin.ceremony.Participant;
 import picocli.CommandLine.Option;
 
 /** The two directories of a member's step, as a picocli mixin. */

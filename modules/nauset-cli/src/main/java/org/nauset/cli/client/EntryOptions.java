@@ -2,7 +2,7 @@ package org.nauset.cli.client;
 
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.UsageException;
+import org.nauset.admin.UsageException;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;

@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
 import org.nauset.protocol.encoding.MalformedException;
 
 /** Files with one proof per line. */

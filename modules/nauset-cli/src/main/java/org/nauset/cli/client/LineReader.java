@@ -9,7 +9,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
 
 /** Reads non-blank lines of bytes with bounded memory. Removes LF, CRLF and the UTF-8 byte-order mark of each concatenated file. */
 final class LineReader {

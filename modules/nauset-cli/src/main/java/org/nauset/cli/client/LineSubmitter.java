@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
 import org.nauset.cli.CommandRunner;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.client.SubmitReport.SubmittedLine;

@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
 import org.nauset.protocol.encoding.Bytes;
 
 /** Reads one payload per line, as text or in Base64. */

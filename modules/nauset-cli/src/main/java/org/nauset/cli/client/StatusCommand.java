@@ -12,7 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.ValidatorSelection;

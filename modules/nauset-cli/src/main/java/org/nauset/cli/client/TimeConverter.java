@@ -2,7 +2,7 @@ package org.nauset.cli.client;
 
 import java.time.DateTimeException;
 import java.time.Instant;
-import org.nauset.cli.IsoTimes;
+import org.nauset.protocol.encoding.IsoTimes;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

@@ -9,13 +9,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.nauset.cli.CommandException;
-import org.nauset.cli.cluster.ClusterLayout;
-import org.nauset.cli.cluster.LocalCluster;
-import org.nauset.cli.cluster.TestClusterOptions;
-import org.nauset.cli.cluster.TestClusterWriter;
-import org.nauset.cli.cluster.ValidatorAddresses;
-import org.nauset.cli.cluster.ValidatorProcesses;
+import org.nauset.admin.CommandException;
+import org.nauset.admin.cluster.ClusterLayout;
+import org.nauset.admin.cluster.LocalCluster;
+import org.nauset.admin.cluster.TestClusterOptions;
+import org.nauset.admin.cluster.TestClusterWriter;
+import org.nauset.admin.cluster.ValidatorAddresses;
+import org.nauset.admin.cluster.ValidatorProcesses;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** A cluster in a temporary directory. Closing it, or a signal that ends this JVM, stops and deletes it. */

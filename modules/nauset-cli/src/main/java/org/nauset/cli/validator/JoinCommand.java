@@ -5,13 +5,15 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
+import org.nauset.admin.KeyFiles;
+import org.nauset.admin.MemberProfile;
+import org.nauset.admin.UsageException;
+import org.nauset.admin.enrolment.ClientFiles;
+import org.nauset.admin.validator.StoredEpochs;
+import org.nauset.admin.validator.ValidatorJoin;
 import org.nauset.cli.EpochsOption;
-import org.nauset.cli.KeyFiles;
-import org.nauset.cli.MemberProfile;
 import org.nauset.cli.StandardOutput;
-import org.nauset.cli.UsageException;
-import org.nauset.cli.enrolment.ClientFiles;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.api.CallerRole;
@@ -160,7 +162,7 @@ final class JoinCommand implements Runnable {
 
     private Announcement updateValidator(ValidatorConfig config) {
         Path keyDirectory = config.credentials().epochKeyDirectory();
-        EpochChain epochs = EpochsOption.readKeyDirectory(keyDirectory, config.genesis())
+        EpochChain epochs = StoredEpochs.readKeyDirectory(keyDirectory, config.genesis())
                 .appendLaterEpochs(config.importedProofs())
                 .appendLaterEpochs(epochsOption.readEpochs(config.genesis()).getProofs());
         Member current = findCurrentMember(epochs, config.validatorIndex());

@@ -2,7 +2,8 @@ package org.nauset.cli.validator;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
+import org.nauset.admin.validator.OfflineStore;
 import org.nauset.cli.ConfigOption;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.storage.ArchiveSetup;

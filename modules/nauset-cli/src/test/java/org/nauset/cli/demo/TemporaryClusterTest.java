@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.nauset.cli.cluster.ClusterLayout;
+import org.nauset.admin.cluster.ClusterLayout;
 import org.nauset.validator.peer.LoopbackPorts;
 
 class TemporaryClusterTest {

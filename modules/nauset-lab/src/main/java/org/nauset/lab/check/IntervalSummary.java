@@ -10,8 +10,8 @@ import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.nauset.lab.load.Outcomes;
-import org.nauset.lab.scenario.Phase;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Phase;
+import org.nauset.simulator.scenario.Scenario;
 
 /** The fields that the summary gives for the whole load and for each phase. */
 record IntervalSummary(

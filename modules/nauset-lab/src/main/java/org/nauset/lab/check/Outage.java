@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
-import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+import org.nauset.simulator.scenario.Scenario;
 
 /**
  * A time in which pauses and crashes leave fewer than a quorum of validators voting. Times are fault times.

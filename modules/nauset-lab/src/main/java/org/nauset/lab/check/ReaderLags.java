@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.load.ShardMeasurements;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Scenario;
 
 /** How long after its first receipt at any gateway each block reached each reader. */
 final class ReaderLags {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.nauset.lab.load.LoadRecorder;
 import org.nauset.lab.load.Outcomes;
 import org.nauset.lab.load.ShardMeasurements;
-import org.nauset.lab.scenario.Load;
+import org.nauset.simulator.scenario.Load;
 
 /** The sum of the measurements of all load shards. Seconds count from the end of the warm-up. */
 final class RunMeasurements {

@@ -17,9 +17,9 @@ import org.nauset.lab.history.OrderDigest;
 import org.nauset.lab.history.ReconfigurationResult;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.Outcomes;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.Phase;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.Phase;
+import org.nauset.simulator.scenario.Scenario;
 
 /** Builds the summary of a run. docs/lab-measurement.md defines its fields. */
 final class RunSummary {

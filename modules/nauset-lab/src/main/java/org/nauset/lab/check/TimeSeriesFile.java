@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.nauset.lab.load.Outcomes;
-import org.nauset.lab.scenario.Phase;
-import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.simulator.scenario.Phase;
+import org.nauset.simulator.scenario.Scenario;
 
 /** The per-second CSV file of a run, with the warm-up as negative seconds. */
 public final class TimeSeriesFile {

@@ -8,12 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import org.nauset.cli.CommandException;
-import org.nauset.cli.cluster.ValidatorProcesses;
-import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.admin.CommandException;
+import org.nauset.admin.cluster.ValidatorProcesses;
+import org.nauset.admin.jvm.ValidatorJvm;
 import org.nauset.lab.LabCommand;
 import org.nauset.lab.process.CpuAffinity;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.FaultClock;
 
 /** Processes of one lab subcommand that print "ready" and then read the time origin from standard input. */
 final class ChildProcesses implements AutoCloseable {

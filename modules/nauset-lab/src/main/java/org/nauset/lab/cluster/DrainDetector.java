@@ -1,6 +1,6 @@
 package org.nauset.lab.cluster;
 
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Scenario;
 
 /**
  * Tells a host from its own validator's samples when the load has ended everywhere. A load shard keeps its connections

@@ -2,7 +2,7 @@ package org.nauset.lab.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.admin.jvm.ValidatorJvm;
 
 /** JVM options for many processes on one machine. They follow, and override, the options of a production validator. */
 final class JvmSizing {

@@ -8,9 +8,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.nauset.cli.cluster.ValidatorAddresses;
-import org.nauset.lab.scenario.Scenario;
-import org.nauset.lab.scenario.ScenarioFile;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
@@ -22,6 +20,8 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.simulator.scenario.Scenario;
+import org.nauset.simulator.scenario.ScenarioFile;
 
 /**
  * A directory of three files that holds a test cluster: its genesis, all of its secret keys and a default scenario.

@@ -3,12 +3,12 @@ package org.nauset.lab.cluster;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
-import org.nauset.lab.scenario.MembershipPlan;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.simulator.scenario.MembershipPlan;
 
 /** The keys of added members and of replacements. Every host derives them from the prepared secrets, without a coordinator. */
 public record ScenarioKeys(DealtCluster cluster, MembershipPlan membership) {

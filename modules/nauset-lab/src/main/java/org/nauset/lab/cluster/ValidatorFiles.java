@@ -6,9 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.nauset.cli.cluster.ClusterLayout;
-import org.nauset.cli.cluster.TestClusterWriter;
-import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.admin.cluster.ClusterLayout;
+import org.nauset.admin.cluster.TestClusterWriter;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.storage.LogStore;
 import org.nauset.validator.config.ValidatorConfig;
 

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.nauset.consensus.port.CorePorts;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultClock;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultClock;
+import org.nauset.simulator.scenario.Scenario;
 import org.nauset.storage.disk.Disk;
 import org.nauset.validator.runtime.ValidatorExtensions;
 

@@ -9,16 +9,16 @@ import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CorePorts;
-import org.nauset.lab.adversary.Adversary;
-import org.nauset.lab.adversary.MemberAccess;
 import org.nauset.lab.cluster.ScenarioKeys;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
-import org.nauset.lab.scenario.FaultClock;
-import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.simulator.adversary.Adversary;
+import org.nauset.simulator.adversary.MemberAccess;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+import org.nauset.simulator.scenario.FaultClock;
+import org.nauset.simulator.scenario.Scenario;
 
 /** Adds the lying actions to a validator's other faults. All liars know one another's validator keys. */
 final class LyingExtensions extends FaultExtensions {

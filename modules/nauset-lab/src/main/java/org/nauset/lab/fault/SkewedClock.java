@@ -2,9 +2,9 @@ package org.nauset.lab.fault;
 
 import java.util.List;
 import org.nauset.consensus.port.Clock;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+import org.nauset.simulator.scenario.FaultClock;
 
 /** A wall clock that jumps by skew_ms at the start of each clock_skew fault, and back at its end. */
 record SkewedClock(Clock clock, List<Fault> faults, FaultClock faultClock) implements Clock {

@@ -1,9 +1,9 @@
 package org.nauset.lab.history;
 
 import java.time.Duration;
-import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.simulator.scenario.Scenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

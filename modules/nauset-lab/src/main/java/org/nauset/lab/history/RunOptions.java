@@ -3,15 +3,15 @@ package org.nauset.lab.history;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.lab.cluster.PreparedCluster;
-import org.nauset.lab.scenario.Scenario;
-import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.simulator.scenario.Scenario;
+import org.nauset.simulator.scenario.ScenarioFile;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -3,8 +3,8 @@ package org.nauset.lab.load;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
 
 /** Applies the gateway_restart faults: a crash at at_seconds, and a restart at until_seconds or, without it, at once. */
 final class GatewayRestarts {

@@ -3,8 +3,8 @@ package org.nauset.lab.load;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.lab.scenario.Reader;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Reader;
+import org.nauset.simulator.scenario.Scenario;
 
 /** The gateways, arrivals and readers of one shard: one of several parts of a site, or of all sites. */
 final class LoadPlan {

@@ -8,10 +8,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.nauset.lab.scenario.Load;
-import org.nauset.lab.scenario.Phase;
-import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.simulator.scenario.Load;
+import org.nauset.simulator.scenario.Phase;
+import org.nauset.simulator.scenario.Scenario;
 
 /**
  * Collects the measurements of one load process. Thread-safe. All times are microseconds from the start of the warm-up.

@@ -8,9 +8,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.lab.scenario.Burst;
-import org.nauset.lab.scenario.Load;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Burst;
+import org.nauset.simulator.scenario.Load;
+import org.nauset.simulator.scenario.Scenario;
 
 /** An independent Poisson process per gateway for the steady load, and one for each of its bursts. */
 final class PoissonTraffic implements Traffic {

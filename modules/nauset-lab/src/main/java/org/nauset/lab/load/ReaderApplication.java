@@ -17,11 +17,11 @@ import org.nauset.lab.history.OrderDigest;
 import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.ViolationLog;
 import org.nauset.lab.recording.OrderRecord;
-import org.nauset.lab.scenario.Reader;
-import org.nauset.lab.scenario.Scenario;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.simulator.scenario.Reader;
+import org.nauset.simulator.scenario.Scenario;
 
 /** One settlement system: it reads the order from position 0, and records when each block arrives. */
 final class ReaderApplication {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.simulator.scenario.Scenario;
 
 /** A trace file that is parsed once, before the load, so that no sender reads a file. It takes 8 bytes per kept row. */
 final class TraceTraffic implements Traffic {

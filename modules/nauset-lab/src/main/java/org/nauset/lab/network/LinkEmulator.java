@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.HdrHistogram.Histogram;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.FaultClock;
 
 /** Serves routes on a few worker threads. */
 final class LinkEmulator {

@@ -3,9 +3,9 @@ package org.nauset.lab.network;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
-import org.nauset.lab.scenario.Network;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+import org.nauset.simulator.scenario.Network;
 
 /**
  * The behaviour of one direction of a link.

@@ -3,12 +3,12 @@ package org.nauset.lab.network;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.cli.cluster.ValidatorAddresses;
-import org.nauset.lab.scenario.Fault;
-import org.nauset.lab.scenario.FaultAction;
-import org.nauset.lab.scenario.Network;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+import org.nauset.simulator.scenario.Network;
+import org.nauset.simulator.scenario.Scenario;
 
 /**
  * The emulated links of a scenario and their division among emulator processes (shards). Every link listens on {@code

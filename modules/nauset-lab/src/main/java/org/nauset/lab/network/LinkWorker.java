@@ -11,7 +11,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.FaultClock;
 
 /**
  * One thread that serves some routes. It polls at a fixed interval instead of blocking in the selector: a sender then

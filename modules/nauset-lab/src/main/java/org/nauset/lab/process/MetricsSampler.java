@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.FaultClock;
 
 /** Samples one validator's /metrics on its own thread, and keeps the whole text from both ends of the measured load. */
 final class MetricsSampler {

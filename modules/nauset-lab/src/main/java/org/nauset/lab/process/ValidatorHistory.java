@@ -16,7 +16,7 @@ import org.apache.commons.csv.CSVParser;
 import org.jspecify.annotations.Nullable;
 import org.nauset.lab.check.ValidatorReport;
 import org.nauset.lab.process.MetricsSample.Column;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.FaultClock;
 
 /**
  * One validator's samples and violations, in memory and in files, from which a later supervisor resumes. Memory grows

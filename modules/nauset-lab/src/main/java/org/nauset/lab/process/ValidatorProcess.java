@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.nauset.cli.cluster.ValidatorProcesses;
-import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.admin.cluster.ValidatorProcesses;
+import org.nauset.admin.jvm.ValidatorJvm;
 import org.nauset.lab.fault.LabValidatorMain;
-import org.nauset.lab.scenario.FaultClock;
+import org.nauset.simulator.scenario.FaultClock;
 
 /** One start of a validator: {@code nauset validator run}, or {@link LabValidatorMain} if its faults need that. */
 final class ValidatorProcess {

@@ -2,9 +2,9 @@ package org.nauset.lab.process;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.nauset.cli.cluster.ClusterLayout;
-import org.nauset.lab.scenario.Scenario;
+import org.nauset.admin.cluster.ClusterLayout;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.simulator.scenario.Scenario;
 
 /**
  * Where and how one validator runs.

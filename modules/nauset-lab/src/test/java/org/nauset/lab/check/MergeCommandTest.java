@@ -20,10 +20,10 @@ import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.Violations;
 import org.nauset.lab.load.LoadRecorder;
 import org.nauset.lab.load.ShardMeasurements;
-import org.nauset.lab.scenario.Scenario;
-import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.JsonDocuments;
+import org.nauset.simulator.scenario.Scenario;
+import org.nauset.simulator.scenario.ScenarioFile;
 
 /** Merges the measurements of two shards that each offer 100 instructions per second for 2.5 + 30 s. */
 class MergeCommandTest {

@@ -1,7 +1,7 @@
 package org.nauset.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.nauset.cli.cluster.ValidatorProcesses.waitUntil;
+import static org.nauset.admin.cluster.ValidatorProcesses.waitUntil;
 import static org.nauset.lab.cluster.LabProcess.startCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,11 +15,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.nauset.cli.cluster.ValidatorAddresses;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.lab.history.OrderReader;
-import org.nauset.lab.scenario.Scenario;
-import org.nauset.lab.scenario.ScenarioFile;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.simulator.scenario.Scenario;
+import org.nauset.simulator.scenario.ScenarioFile;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** Runs four real validator processes. */

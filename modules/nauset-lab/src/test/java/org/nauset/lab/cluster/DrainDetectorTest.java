@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.nauset.lab.scenario.ScenarioFile;
+import org.nauset.simulator.scenario.ScenarioFile;
 
 class DrainDetectorTest {
     private final DrainDetector detector = new DrainDetector(ScenarioFile.parse("""

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.nauset.cli.jvm.ValidatorJvm;
+import org.nauset.admin.jvm.ValidatorJvm;
 import org.nauset.lab.LabCommand;
 import org.nauset.protocol.file.JsonDocuments;
 

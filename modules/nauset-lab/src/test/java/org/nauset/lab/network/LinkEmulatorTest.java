@@ -20,11 +20,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.nauset.cli.cluster.ValidatorAddresses;
-import org.nauset.lab.scenario.FaultClock;
-import org.nauset.lab.scenario.Scenario;
-import org.nauset.lab.scenario.ScenarioFile;
+import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.simulator.scenario.FaultClock;
+import org.nauset.simulator.scenario.Scenario;
+import org.nauset.simulator.scenario.ScenarioFile;
 
 @Timeout(60)
 class LinkEmulatorTest {

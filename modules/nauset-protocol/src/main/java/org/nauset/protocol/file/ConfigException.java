@@ -16,6 +16,10 @@ public final class ConfigException extends RuntimeException {
         super(message);
     }
 
+    public ConfigException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
     public ConfigException(Path file, String reason) {
         super(file + ": " + reason);
     }

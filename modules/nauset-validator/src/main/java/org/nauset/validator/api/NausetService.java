@@ -128,10 +128,12 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                 () -> {
                     RefusalException.throwIfPresent(findStalenessError());
                     ClientState gateway = context.clients().getClient(session.getClientId());
-                    GatewayStatus.Builder status = gateway.createStatus()
-                            .setInitialCredit(context.submissionQueue()
-                                    .getCredit()
-                                    .getInitialLimit(session.caller().memberIndex()));
+                    GatewayStatus.Builder status = gateway.createStatus();
+                    if (!status.getIsRevoked()) {
+                        status.setInitialCredit(context.submissionQueue()
+                                .getCredit()
+                                .getInitialLimit(session.caller().memberIndex()));
+                    }
                     if (request.getListFinalSequences()) {
                         status.setFinalSequences(ByteString.copyFrom(context.clients()
                                 .listFinalSequences(session.getClientId(), gateway.lowestOpenSequence())

@@ -2,6 +2,7 @@ package org.nauset.validator.monitoring;
 
 import java.util.Locale;
 import java.util.function.IntConsumer;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.validator.submission.CreditAllocator;
 import org.nauset.validator.submission.CreditStatistics;
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.validator.api.ServiceStatus;
 

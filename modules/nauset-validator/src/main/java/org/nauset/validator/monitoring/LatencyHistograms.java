@@ -1,6 +1,7 @@
 package org.nauset.validator.monitoring;
 
 import io.micrometer.core.instrument.Timer;
+import org.nauset.metrics.MetricRegistry;
 
 /** The durations that the runtime records. */
 public record LatencyHistograms(

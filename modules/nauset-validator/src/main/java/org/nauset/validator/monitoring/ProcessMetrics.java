@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import javax.management.ListenerNotFoundException;
 import javax.management.NotificationEmitter;
 import javax.management.NotificationListener;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.validator.config.SoftwareVersion;
 
 /** Memory, open files, and CPU time of the process and of each thread pool. */

@@ -3,6 +3,7 @@ package org.nauset.validator.monitoring;
 import java.util.Locale;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ResourceKind;

@@ -2,6 +2,7 @@ package org.nauset.validator.monitoring;
 
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.history.HistoryStatus;
 import org.nauset.storage.history.IntegrityStatus;

@@ -1,6 +1,7 @@
 package org.nauset.validator.monitoring;
 
 import java.util.function.IntConsumer;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.validator.peer.PeerStatistics;
 import org.nauset.validator.peer.PeerTransport;
 

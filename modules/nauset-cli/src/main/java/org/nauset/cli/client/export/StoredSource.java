@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.nauset.cli.CommandException;
+import org.nauset.admin.CommandException;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.internal.BlockTimes;
 import org.nauset.client.receipt.ReceiptVerifier;

@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.nauset</groupId>
+    <artifactId>nauset-parent</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>nauset-admin</artifactId>
+  <description>Key ceremony, reconfiguration, audit and test clusters.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-validator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,5 +1,0 @@
-/** Distributed key generation: Joint-Feldman with publicly verifiable complaints. No I/O. */
-@NullMarked
-package org.nauset.cli.ceremony.dkg;
-
-import org.jspecify.annotations.NullMarked;

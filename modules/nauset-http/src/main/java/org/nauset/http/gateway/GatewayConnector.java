@@ -1,0 +1,73 @@
+package org.nauset.http.gateway;
+
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the idle timeout and the connection limit so that they also hold while the server's threads are seconds behind. */
+final class GatewayConnector extends ServerConnector {
+    private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(10);
+
+    private final NetworkConnectionLimit connectionLimit;
+
+    GatewayConnector(
+            Server server,
+            SslContextFactory.@Nullable Server tlsFactory,
+            ConnectionFactory httpFactory,
+            NetworkConnectionLimit connectionLimit) {
+        // With a second acceptor, connectionLimit would close the connections that exceed it without a response.
+        super(
+                server,
+                /* acceptors= */ 1,
+                /* selectors= */ -1,
+                AbstractConnectionFactory.getFactories(tlsFactory, httpFactory));
+        this.connectionLimit = connectionLimit;
+    }
+
+    /** connectionLimit omits a closed connection, which keeps its file descriptor until its selector removes its key. */
+    @Override
+    public void accept(int acceptorIndex) throws IOException {
+        int descriptorCount = connectionLimit.getPendingNetworkConnectionCount()
+                + getSelectorManager().getTotalKeys();
+        if (descriptorCount < connectionLimit.getMaxNetworkConnectionCount()) {
+            super.accept(acceptorIndex);
+        } else {
+            LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+        }
+    }
+
+    @Override
+    protected SocketChannelEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+        SocketChannelEndPoint endPoint = new SocketChannelEndPoint(channel, selector, key, getScheduler()) {
+            @Override
+            protected void onIdleExpired(TimeoutException timeout) {
+                // Unread bytes wait for the server, unless the caller has blocked a write.
+                if (getWriteFlusher().isPending() || !hasUnreadBytes(channel)) {
+                    super.onIdleExpired(timeout);
+                }
+            }
+        };
+        endPoint.setIdleTimeout(getIdleTimeout());
+        return endPoint;
+    }
+
+    private static boolean hasUnreadBytes(SocketChannel channel) {
+        try {
+            return channel.socket().getInputStream().available() > 0;
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package org.nauset.http.gateway;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.NetworkAddress;
+
+/** The HTTP/1.1 listener. Each request runs on a virtual thread. */
+public final class GatewayServer implements AutoCloseable {
+    /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
+    public static final int MAX_CONNECTION_COUNT = 16_384;
+    /** Above the longest wait of a request. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Connections that never send a request must not exclude other callers and the probes. */
+    private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final String CROWDED_ATTRIBUTE = "nauset.is_crowded";
+
+    private final Server server;
+    private final ServerConnector connector;
+    private final String url;
+    /** Above this count, a response closes its connection, so that idle ones cannot keep new callers waiting. */
+    private final int maxPersistentCount;
+
+    /** Binds address. Connections wait until {@link #startServing}. */
+    public GatewayServer(NetworkAddress address, @Nullable ServerCertificate certificate, int maxConnectionCount)
+            throws IOException {
+        maxPersistentCount = maxConnectionCount * 3 / 4;
+        InetSocketAddress resolved = address.resolveAddress();
+        if (resolved.isUnresolved()) {
+            throw new ConfigException("listen=" + address + ": the host is unknown");
+        }
+        if (certificate == null && !resolved.getAddress().isLoopbackAddress()) {
+            throw new ConfigException("listen=" + address
+                    + " is not a loopback address, so it needs TLS; expected --tls-certificate and --tls-key");
+        }
+        QueuedThreadPool threads = new QueuedThreadPool();
+        threads.setName("nauset-http");
+        threads.setReservedThreads(0);
+        threads.setVirtualThreadsExecutor(Thread::startVirtualThread);
+        server = new Server(threads);
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        // A load balancer's probe names no host of the certificate.
+        http.addCustomizer(new SecureRequestCustomizer(false));
+        // Each connection would otherwise keep a header cache of about 100 KB.
+        http.setHeaderCacheSize(0);
+        NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(maxConnectionCount, server);
+        connector = new GatewayConnector(
+                server,
+                certificate == null ? null : certificate.getTlsFactory(),
+                new HttpConnectionFactory(http),
+                connectionLimit);
+        connector.setHost(resolved.getAddress().getHostAddress());
+        connector.setPort(address.port());
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setAcceptQueueSize(maxConnectionCount);
+        server.addConnector(connector);
+        server.addBean(connectionLimit);
+        connector.addEventListener(new Connection.Listener() {
+            @Override
+            public void onOpened(Connection connection) {
+                if (connectionLimit.getNetworkConnectionCount() > maxPersistentCount) {
+                    connection.getEndPoint().setIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
+                }
+            }
+        });
+        try {
+            connector.open();
+        } catch (IOException exception) {
+            throw new ConfigException(
+                    "cannot bind listen=" + address, Objects.requireNonNullElse(exception.getCause(), exception));
+        }
+        url = (certificate == null ? "http://" : "https://")
+                + new NetworkAddress(address.host(), connector.getLocalPort());
+    }
+
+    public void startServing(Handler handler) throws Exception {
+        server.setHandler(new Handler.Wrapper(handler) {
+            @Override
+            public boolean handle(Request request, Response response, Callback callback) throws Exception {
+                if (connector.getConnectedEndPoints().size() > maxPersistentCount) {
+                    response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+                    request.setAttribute(CROWDED_ATTRIBUTE, true);
+                } else {
+                    // The caller may reuse the connection, even if it was opened with CROWDED_IDLE_TIMEOUT.
+                    request.getConnectionMetaData()
+                            .getConnection()
+                            .getEndPoint()
+                            .setIdleTimeout(IDLE_TIMEOUT.toMillis());
+                }
+                // A request that waits for its outcome is not idle.
+                request.addIdleTimeoutListener(timeout -> false);
+                return super.handle(request, response, callback);
+            }
+        });
+        server.setErrorHandler(GatewayHandler::handleProtocolError);
+        server.start();
+    }
+
+    /** Whether the request must not wait, because waiting ones, which their callers may have abandoned, fill the connections. */
+    static boolean isCrowded(Request request) {
+        return request.getAttribute(CROWDED_ATTRIBUTE) != null;
+    }
+
+    public String getUrl() {
+        return url;
+    }
+
+    @Override
+    public void close() {
+        LifeCycle.stop(server);
+        connector.close();
+    }
+}

@@ -1,0 +1,189 @@
+package org.nauset.http.gateway;
+
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import java.net.URI;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.gateway.AmbiguousKeyException;
+import org.nauset.gateway.DurableGateway;
+import org.nauset.gateway.DurableSubmission;
+import org.nauset.gateway.KeyConflictException;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.IsoTimes;
+
+/** {@code /v1/instructions/{idempotency_key}}. Thread-safe; a request blocks its thread. */
+final class InstructionResource {
+    static final String PATH_PREFIX = "/v1/instructions/";
+    static final List<String> METHODS = List.of("PUT", "GET", "DELETE");
+
+    private static final int DEFAULT_WAIT_SECONDS = 5;
+    private static final int MAX_WAIT_SECONDS = 60;
+    private static final int JOURNAL_TIMEOUT_SECONDS = 10;
+    /** A body above the current limit may be that of a known key, so a few of them are kept for the lookup. */
+    private static final int MAX_OVERSIZED_BODY_COUNT = 64;
+
+    record InstructionBody(
+            String idempotencyKey,
+            String status,
+            long sequence,
+            @Nullable String deadline,
+            boolean isRecovered,
+            @JsonRawValue @Nullable String receipt) {}
+
+    private final DurableGateway gateway;
+    private final BearerToken token;
+    private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
+
+    InstructionResource(DurableGateway gateway, BearerToken token) {
+        this.gateway = gateway;
+        this.token = token;
+    }
+
+    HttpReply answerRequest(Request request) throws InterruptedException {
+        RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits);
+        try (body) {
+            return executeRequest(request, body);
+        } catch (HttpRefusalException refusal) {
+            return refusal.createReply();
+        } catch (ExecutionException exception) {
+            return createFailureReply(Objects.requireNonNull(exception.getCause()), body.isOversized());
+        } catch (TimeoutException exception) {
+            return HttpReply.createError(
+                    HttpStatus.SERVICE_UNAVAILABLE_503,
+                    "the journal has not answered within " + JOURNAL_TIMEOUT_SECONDS
+                            + " s; the request may still take effect");
+        }
+    }
+
+    private HttpReply executeRequest(Request request, RequestBody body)
+            throws HttpRefusalException, ExecutionException, TimeoutException, InterruptedException {
+        if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
+            throw new HttpRefusalException(
+                    HttpStatus.UNAUTHORIZED_401,
+                    "expected the header Authorization: Bearer, with the content of the token file in the state directory");
+        }
+        Bytes payload = body.readPayload();
+        String method = request.getMethod();
+        String key = decodeKey(request);
+        Fields parameters = readParameters(
+                request, method.equals("PUT") ? List.of("wait_seconds", "deadline") : List.of("wait_seconds"));
+        int waitSeconds =
+                parseWaitSeconds(parameters.getValue("wait_seconds"), method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
+        CompletableFuture<DurableSubmission> reply = switch (method) {
+            case "PUT" -> gateway.submit(key, payload, parseDeadline(parameters.getValue("deadline")));
+            case "GET" -> gateway.find(key);
+            case "DELETE" -> gateway.cancel(key);
+            default ->
+                throw new HttpRefusalException(
+                        HttpStatus.METHOD_NOT_ALLOWED_405, "method=" + method + "; expected one of " + METHODS);
+        };
+        DurableSubmission submission = reply.get(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        Outcome outcome = waitForOutcome(submission, GatewayServer.isCrowded(request) ? 0 : waitSeconds);
+        return HttpReply.createJson(
+                outcome == null ? HttpStatus.ACCEPTED_202 : HttpStatus.OK_200,
+                new InstructionBody(
+                        key,
+                        outcome == null ? "pending" : outcome.status().name().toLowerCase(Locale.ROOT),
+                        // A new session may have renumbered the key during the wait.
+                        outcome == null || outcome.status() == Outcome.Status.REVOKED
+                                ? submission.sequence()
+                                : outcome.receipt().leaf().sequence(),
+                        submission.deadline() == null
+                                ? null
+                                : submission.deadline().toString(),
+                        submission.isRecovered(),
+                        outcome == null ? null : ReceiptJson.formatReceipt(outcome.receipt())));
+    }
+
+    private static @Nullable Outcome waitForOutcome(DurableSubmission submission, int waitSeconds)
+            throws ExecutionException, InterruptedException {
+        try {
+            return submission.outcome().get(waitSeconds, TimeUnit.SECONDS);
+        } catch (TimeoutException exception) {
+            // This releases the future, and does not affect the instruction.
+            submission.outcome().completeExceptionally(exception);
+            return null;
+        }
+    }
+
+    /** The decoded path of the server omits what follows a semicolon, which would merge distinct keys. */
+    private static String decodeKey(Request request) throws HttpRefusalException {
+        try {
+            return URI.create(request.getHttpURI().getPath()).getPath().substring(PATH_PREFIX.length());
+        } catch (IllegalArgumentException exception) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400, "the idempotency key is invalid: " + exception.getMessage());
+        }
+    }
+
+    private static Fields readParameters(Request request, List<String> expectedNames) throws HttpRefusalException {
+        Fields parameters = Request.extractQueryParameters(request);
+        for (Fields.Field parameter : parameters) {
+            if (!expectedNames.contains(parameter.getName()) || parameter.hasMultipleValues()) {
+                throw new HttpRefusalException(
+                        HttpStatus.BAD_REQUEST_400,
+                        "the query parameter " + parameter.getName() + " is unknown or repeated; expected "
+                                + expectedNames);
+            }
+        }
+        return parameters;
+    }
+
+    private static int parseWaitSeconds(@Nullable String text, int defaultSeconds) throws HttpRefusalException {
+        if (text == null) {
+            return defaultSeconds;
+        }
+        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) > MAX_WAIT_SECONDS) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400,
+                    "wait_seconds=" + text + "; expected an integer from 0 to " + MAX_WAIT_SECONDS);
+        }
+        return Integer.parseInt(text);
+    }
+
+    private static @Nullable Instant parseDeadline(@Nullable String text) throws HttpRefusalException {
+        try {
+            return text == null ? null : IsoTimes.parseTime(text);
+        } catch (DateTimeException exception) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400, "deadline=" + text + "; expected " + IsoTimes.EXPECTED_FORMAT);
+        }
+    }
+
+    private static HttpReply createFailureReply(Throwable failure, boolean isOversized) {
+        return switch (failure) {
+            case KeyConflictException conflict ->
+                HttpReply.createError(HttpStatus.CONFLICT_409, String.valueOf(conflict.getMessage()));
+            case AmbiguousKeyException ambiguity ->
+                HttpReply.createError(HttpStatus.UNPROCESSABLE_ENTITY_422, String.valueOf(ambiguity.getMessage()));
+            case ClientException error ->
+                HttpReply.createError(
+                        switch (error.getCode()) {
+                            case MALFORMED ->
+                                isOversized ? HttpStatus.PAYLOAD_TOO_LARGE_413 : HttpStatus.BAD_REQUEST_400;
+                            case PRUNED -> HttpStatus.GONE_410;
+                            case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
+                            case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
+                            default -> HttpStatus.SERVICE_UNAVAILABLE_503;
+                        },
+                        error.getError().getMessage());
+            default -> throw new IllegalStateException("the durable gateway failed a request unexpectedly", failure);
+        };
+    }
+}

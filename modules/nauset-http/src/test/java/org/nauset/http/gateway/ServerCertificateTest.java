@@ -1,0 +1,90 @@
+package org.nauset.http.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.cert.Certificate;
+import java.time.Instant;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.eclipse.jetty.server.handler.DefaultHandler;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.tls.TlsIdentity;
+
+class ServerCertificateTest {
+    private static final Instant VALID_TIME = Instant.parse("2027-01-01T00:00:00Z");
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void writeFiles() throws IOException {
+        TlsIdentity.generate(SampleValues.CONTEXT, 0, SampleValues.GATEWAY_KEY).write(directory.resolve("first.pem"));
+        TlsIdentity.generate(SampleValues.CONTEXT, 0, SampleValues.GATEWAY_KEY).write(directory.resolve("second.pem"));
+        copyFile("first.pem", "chain.pem");
+        copyFile("first.pem", "key.pem");
+    }
+
+    @Test
+    void servesARenewedCertificateOnceBothFilesAreReplaced() throws Exception {
+        ServerCertificate certificate = loadCertificate(VALID_TIME);
+        try (GatewayServer server = new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), certificate, 64)) {
+            server.startServing(new DefaultHandler());
+            Certificate first = fetchCertificate(server);
+            Files.delete(directory.resolve("chain.pem"));
+            certificate.reloadFiles(VALID_TIME);
+            Files.writeString(directory.resolve("chain.pem"), "-----BEGIN CERTIFICATE-----");
+            certificate.reloadFiles(VALID_TIME);
+            copyFile("second.pem", "chain.pem");
+            certificate.reloadFiles(VALID_TIME);
+            assertThat(fetchCertificate(server)).isEqualTo(first);
+
+            copyFile("second.pem", "key.pem");
+            certificate.reloadFiles(VALID_TIME);
+            assertThat(fetchCertificate(server)).isNotEqualTo(first);
+        }
+    }
+
+    @Test
+    void expiredCertificateFailsTheStartAndEndsTheService() {
+        assertThatThrownBy(() -> loadCertificate(Instant.MAX)).hasMessageContaining("chain.pem has expired");
+        ServerCertificate certificate = loadCertificate(VALID_TIME);
+        assertThatThrownBy(() -> certificate.reloadFiles(Instant.MAX)).hasMessageContaining("chain.pem has expired");
+    }
+
+    @Test
+    void rejectsAKeyThatDoesNotMatchItsCertificate() throws IOException {
+        copyFile("second.pem", "key.pem");
+        assertThatThrownBy(() -> loadCertificate(VALID_TIME)).hasMessageContaining("key.pem fails a handshake");
+    }
+
+    private ServerCertificate loadCertificate(Instant now) {
+        return new ServerCertificate(directory.resolve("chain.pem"), directory.resolve("key.pem"), now);
+    }
+
+    private void copyFile(String sourceName, String targetName) throws IOException {
+        Files.copy(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private static Certificate fetchCertificate(GatewayServer server) throws Exception {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        try (SSLSocket socket = (SSLSocket) context.getSocketFactory()
+                .createSocket(
+                        InetAddress.getLoopbackAddress(),
+                        URI.create(server.getUrl()).getPort())) {
+            return socket.getSession().getPeerCertificates()[0];
+        }
+    }
+}

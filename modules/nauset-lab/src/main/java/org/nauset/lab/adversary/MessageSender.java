@@ -1,9 +1,0 @@
-package org.nauset.lab.adversary;
-
-import org.nauset.consensus.message.PeerMessage;
-
-/** The next stage between a lying core and the network. */
-@FunctionalInterface
-interface MessageSender {
-    void sendMessage(int peer, PeerMessage message);
-}

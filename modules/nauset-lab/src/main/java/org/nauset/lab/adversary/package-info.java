@@ -1,5 +1,0 @@
-/** The lying actions. They decorate a production core, in the simulator and in real processes alike. */
-@NullMarked
-package org.nauset.lab.adversary;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The production ordering rule applied to the DAGs of model/generate_scenarios.py. */
-@NullMarked
-package org.nauset.lab.simulation.dag;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Prometheus metrics for every Nauset process. */
+@NullMarked
+package org.nauset.metrics;
+
+import org.jspecify.annotations.NullMarked;

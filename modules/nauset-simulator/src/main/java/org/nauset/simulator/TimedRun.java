@@ -1,0 +1,340 @@
+package org.nauset.simulator;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.ParentOverride;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.file.JsonDocuments;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
+import org.nauset.simulator.cluster.ProcessTiming;
+import org.nauset.simulator.cluster.SimulatedCluster;
+import org.nauset.simulator.cluster.SimulatedValidator;
+import org.nauset.simulator.cluster.ValidatorOptions;
+import org.nauset.simulator.crypto.ClusterKeys;
+import org.nauset.simulator.crypto.SignatureSuite;
+import org.nauset.simulator.engine.EventScheduler;
+import org.nauset.simulator.engine.SimulationContext;
+import org.nauset.simulator.host.CostMeter;
+import org.nauset.simulator.host.LimitedCpuHost;
+import org.nauset.simulator.network.DelayModel;
+import org.nauset.simulator.network.SimulatedNetwork;
+import org.nauset.simulator.scenario.Network;
+import org.nauset.simulator.scenario.ScenarioFile;
+import org.nauset.storage.StoreSettings;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** Measures latency on a wide-area profile, to compare protocol variants. */
+final class TimedRun {
+    private static final long DRAIN_MICROS = 20 * EventScheduler.MICROS_PER_SECOND;
+    private static final long ARRIVAL_INTERVAL_MICROS = 2_000;
+    /** The onset figures cover this time from the start of the faults, and the settled figures the rest. */
+    private static final long ONSET_MICROS = 2 * EventScheduler.MICROS_PER_SECOND;
+
+    @Option(names = "--profile", required = true, description = "atlantic or global.")
+    private String profile = "";
+
+    @Option(names = "--seconds", description = "Simulated seconds to measure (default: ${DEFAULT-VALUE}).")
+    private int seconds = 20;
+
+    @Option(names = "--warmup-seconds", description = "Simulated seconds before that (default: ${DEFAULT-VALUE}).")
+    private int warmupSeconds = 3;
+
+    @ArgGroup(exclusive = false, heading = "Faults in timed mode:%n")
+    private TimedFaults faults = new TimedFaults();
+
+    @ArgGroup(exclusive = false, heading = "A change of committee in timed mode:%n")
+    private TimedChange change = new TimedChange();
+
+    @Option(names = "--rate", description = "Instructions per second, a multiple of 500 (default: ${DEFAULT-VALUE}).")
+    private int ratePerSecond = 500;
+
+    @Option(names = "--payload-bytes", description = "The size of each instruction.")
+    private int payloadBytes;
+
+    @Option(
+            names = "--busy-percent",
+            description = "The part of the load that goes to one validator, besides its share.")
+    private double busyPercent;
+
+    @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
+    private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
+
+    @Option(names = "--unlimited-liar-links", description = "Exempts the liars from --link-bytes-per-second.")
+    private boolean hasUnlimitedLiarLinks;
+
+    @Option(
+            names = "--processing-ms",
+            description = "Maximum delay of each worker task and each fsync; a core step takes up to a quarter of it.")
+    private double processingMillis;
+
+    @Option(
+            names = "--host-cores",
+            description = "Charges CPU time, with this many cores per validator. Runs of one seed then differ.")
+    private @Nullable Double hostCoreCount;
+
+    @Option(
+            names = "--timeline-ms",
+            description = "Also prints an average validator's progress and work at this interval.")
+    private int timelineMillis;
+
+    @Option(names = "--jitter-ms", description = "Maximum extra delay per message (default: ${DEFAULT-VALUE}).")
+    private double jitterMillis = 4;
+
+    @Option(names = "--loss-percent", description = "Messages that stall their lane for one round trip.")
+    private double lossPercent;
+
+    @Option(names = "--round-interval-ms", description = "Default: the production default.")
+    private @Nullable Long roundIntervalMillis;
+
+    @Option(names = "--fixed-votes", description = "Default: the genesis default.")
+    private @Nullable String fixedVotes;
+
+    @Option(names = "--priority-tier-size", description = "Default: the genesis default.")
+    private @Nullable Integer priorityTierSize;
+
+    /** Prints one JSON line. Latency runs from submission to certification at the submitting validator. */
+    void measureLatency(long seed, int validatorCount, PrintWriter output) {
+        SimulationContext context = SimulationContext.create(seed, null);
+        CostMeter meter = new CostMeter();
+        ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
+                SignatureSuite.FAST,
+                ProtocolRules.NEWEST_VERSION,
+                createParameters(validatorCount),
+                validatorCount,
+                validatorCount,
+                context.random()));
+        Network network = readNetwork(validatorCount);
+        SimulatedCluster cluster = new SimulatedCluster(
+                context,
+                keys,
+                change.getAddedCount(),
+                DelayModel.createWanModel(network, context.random()),
+                PeerMessage.MAX_FRAME_BYTES,
+                index -> new ValidatorOptions(
+                        createSettings(index),
+                        StoreSettings.createDefaults(keys.getGenesis(), index),
+                        createTiming(meter, index, validatorCount + change.getAddedCount()),
+                        ParentOverride.NONE));
+        MalformedException.checkRange("--rate", ratePerSecond, 500, 1_000_000);
+        MalformedException.checkRange(
+                "--payload-bytes",
+                payloadBytes,
+                0,
+                keys.getGenesis().parameters().maxPayloadBytes());
+        for (int index = 0; index < cluster.getValidators().size(); index++) {
+            cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
+            cluster.getNetwork().setReceiveRate(index, linkBytesPerSecond);
+        }
+        List<SimulatedValidator> submitters = new ArrayList<>(change.scheduleChange(cluster));
+        submitters.removeAll(faults.scheduleFaults(cluster, network));
+        for (SimulatedValidator liar :
+                cluster.listValidators(validator -> hasUnlimitedLiarLinks && !validator.isHonest())) {
+            cluster.getNetwork().setSendRate(liar.getIndex(), SimulatedNetwork.UNLIMITED_RATE);
+            cluster.getNetwork().setReceiveRate(liar.getIndex(), SimulatedNetwork.UNLIMITED_RATE);
+        }
+        submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
+        cluster.startValidators();
+
+        Histogram latencies = new Histogram(3);
+        Histogram onsetLatencies = new Histogram(3);
+        Histogram settledLatencies = new Histogram(3);
+        List<Histogram> memberLatencies =
+                Stream.generate(() -> new Histogram(3)).limit(validatorCount).toList();
+        long[] nextSequences = new long[validatorCount];
+        long startMicros = warmupSeconds * EventScheduler.MICROS_PER_SECOND;
+        long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
+        long submittedCount = 0;
+        long arrivalCount = ratePerSecond * ARRIVAL_INTERVAL_MICROS / EventScheduler.MICROS_PER_SECOND;
+        long warmupCoinCount = 0;
+        long firstEpochEndMicros = 0;
+        ClusterTotals settledTotals = null;
+
+        // The load continues until the last measured instruction is final, so that rounds keep their pace.
+        while (context.getNowMicros() < endMicros
+                || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
+            context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
+            if (cluster.getLedger().getChanges().getCommittee().epoch() == 0) {
+                firstEpochEndMicros = context.getNowMicros();
+            }
+            if (timelineMillis > 0
+                    && context.getNowMicros() % (timelineMillis * EventScheduler.MICROS_PER_MILLI) == 0) {
+                printTimelineRow(context, submitters, meter.takeCounts(), output);
+            }
+            if (context.getNowMicros() == startMicros) {
+                warmupCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount);
+            }
+            long sinceFaultMicros = context.getNowMicros() - faults.getStartMicros();
+            if (settledTotals == null && sinceFaultMicros >= ONSET_MICROS && context.getNowMicros() >= startMicros) {
+                settledTotals = ClusterTotals.readTotals(cluster, submitters);
+            }
+            boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
+            SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
+                    ? submitters.getFirst()
+                    : context.random().drawElement(submitters);
+            if (validator.isPaused()) {
+                continue;
+            }
+            submittedCount += isMeasured ? arrivalCount : 0;
+            int index = validator.getIndex();
+            List<Envelope> envelopes = Stream.generate(
+                            () -> signInstruction(cluster, keys, index, nextSequences[index]++))
+                    .limit(arrivalCount)
+                    .toList();
+            validator.submitEnvelopes(envelopes, latencyMicros -> {
+                if (isMeasured) {
+                    latencies.recordValue(latencyMicros);
+                    memberLatencies.get(index).recordValue(latencyMicros);
+                    if (sinceFaultMicros >= 0) {
+                        (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
+                                .recordValue(latencyMicros);
+                    }
+                }
+            });
+        }
+        long verifiedSignatureCount = ClusterTotals.sumCounters(submitters, CoreStatus::verifiedSignatureCount);
+        long measuredCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
+        long refusedCount = submitters.stream()
+                .mapToLong(validator -> Objects.requireNonNull(validator.findProcess())
+                        .getQueueStatistics()
+                        .overloadedCount())
+                .sum();
+        ClusterTotals finalTotals = ClusterTotals.readTotals(cluster, submitters);
+        long suspicionCount = ClusterTotals.sumCounters(submitters, CoreStatus::suspectedCreatorCount);
+        cluster.stopValidators();
+        Map<String, Long> summary = new LinkedHashMap<>();
+        summary.put("seed", seed);
+        summary.put("p50_ms", latencies.getValueAtPercentile(50) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("p99_ms", latencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("onset_p99_ms", onsetLatencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("settled_p50_ms", settledLatencies.getValueAtPercentile(50) / EventScheduler.MICROS_PER_MILLI);
+        summary.put("settled_p99_ms", settledLatencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        if (settledTotals != null) {
+            finalTotals.putRates(settledTotals, summary);
+        }
+        summary.put("max_ms", latencies.getMaxValue() / EventScheduler.MICROS_PER_MILLI);
+        summary.put(
+                "worst_member_p99_ms",
+                memberLatencies.stream()
+                                .mapToLong(member -> member.getValueAtPercentile(99))
+                                .max()
+                                .orElseThrow()
+                        / EventScheduler.MICROS_PER_MILLI);
+        summary.put(
+                "verified_percent",
+                100
+                        * verifiedSignatureCount
+                        / submitters.size()
+                        / Arrays.stream(nextSequences).sum());
+        summary.put("suspected_count", Math.ceilDiv(suspicionCount, submitters.size()));
+        summary.put("finalized_count", latencies.getTotalCount());
+        summary.put("refused_count", refusedCount);
+        summary.put("unfinished_count", submittedCount - latencies.getTotalCount());
+        Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests")
+                .forEach(name -> summary.put(name, context.coverage().getCount(name)));
+        summary.put("measured_coin_decisions", measuredCoinCount);
+        if (firstEpochEndMicros < context.getNowMicros()) {
+            summary.put("boundary_ms", firstEpochEndMicros / EventScheduler.MICROS_PER_MILLI);
+        }
+        output.println(JsonDocuments.formatDocument(summary, false));
+        output.flush();
+    }
+
+    private ProcessTiming createTiming(CostMeter meter, int validatorIndex, int validatorCount) {
+        long processingMicros = (long) (processingMillis * EventScheduler.MICROS_PER_MILLI);
+        Double coreCount = hostCoreCount;
+        return coreCount == null
+                ? new ProcessTiming(processingMicros / 4, processingMicros, 0, processingMicros)
+                : new ProcessTiming(
+                        (scheduler, _) ->
+                                new LimitedCpuHost(scheduler, meter, coreCount, validatorIndex, validatorCount),
+                        processingMicros,
+                        0,
+                        processingMicros);
+    }
+
+    private static void printTimelineRow(
+            SimulationContext context,
+            List<SimulatedValidator> validators,
+            Map<String, Long> counts,
+            PrintWriter output) {
+        Map<String, Long> row = new LinkedHashMap<>();
+        row.put("ms", context.getNowMicros() / EventScheduler.MICROS_PER_MILLI);
+        row.put("round", ClusterTotals.sumCounters(validators, CoreStatus::quorumRound) / validators.size());
+        row.put("decided", ClusterTotals.sumCounters(validators, CoreStatus::decidedHeight) / validators.size());
+        row.put("certified", ClusterTotals.sumCounters(validators, CoreStatus::certifiedHeight) / validators.size());
+        counts.forEach((name, count) -> row.put(name, count / validators.size()));
+        output.println(JsonDocuments.formatDocument(row, false));
+        output.flush();
+    }
+
+    private Envelope signInstruction(SimulatedCluster cluster, ClusterKeys keys, int gatewayIndex, long sequence) {
+        ClientIdentity identity = keys.getGenesis().initialClients().get(gatewayIndex);
+        Envelope envelope = Envelope.sign(
+                keys.clusterContext().getSigningContext(),
+                keys.gatewayKeys().get(gatewayIndex),
+                EntryKind.INSTRUCTION,
+                false,
+                identity.computeId(),
+                sequence,
+                List.of(Bytes.wrap(new byte[payloadBytes])));
+        cluster.getLedger().registerClient(identity).recordSignedEnvelope(envelope);
+        return envelope;
+    }
+
+    private Network readNetwork(int validatorCount) {
+        Map<String, Object> scenario = Map.of(
+                "validator_count",
+                validatorCount,
+                "gateway_count",
+                validatorCount,
+                "load",
+                Map.of("rate", 1, "duration_seconds", seconds),
+                "network",
+                Map.of("profile", profile, "jitter_ms", jitterMillis, "loss_percent", lossPercent));
+        return ScenarioFile.parse(JsonDocuments.formatDocument(scenario, false), Path.of(""))
+                .network();
+    }
+
+    private CoreSettings createSettings(int validatorIndex) {
+        CoreSettings defaults = CoreSettings.createDefaults(validatorIndex, 0);
+
+        return defaults.withRoundIntervals(
+                Objects.requireNonNullElse(roundIntervalMillis, defaults.roundIntervalMillis()),
+                defaults.idleRoundIntervalMillis());
+    }
+
+    private ProtocolParameters createParameters(int validatorCount) {
+        ProtocolParameters defaults = ProtocolParameters.createDefaults(validatorCount);
+        return new ProtocolParameters(
+                defaults.maxPayloadBytes(),
+                defaults.maxEnvelopeBytes(),
+                defaults.maxUnitBytes(),
+                defaults.maxUnitEnvelopes(),
+                defaults.maxUnitInstructions(),
+                Objects.requireNonNullElse(fixedVotes, defaults.fixedVotes()),
+                Objects.requireNonNullElse(priorityTierSize, defaults.priorityTierSize()),
+                defaults.gcDepth(),
+                defaults.sequenceWindow(),
+                defaults.snapshotInterval(),
+                defaults.maxGatewaysPerMember(),
+                defaults.maxReadersPerMember());
+    }
+}

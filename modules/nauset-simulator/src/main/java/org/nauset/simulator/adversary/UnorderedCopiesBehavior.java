@@ -1,0 +1,72 @@
+package org.nauset.simulator.adversary;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.unit.Unit;
+
+/**
+ * Puts validly signed envelopes into units that honest validators admit and link, but that add no entries. It withholds
+ * a run of units and then sends them at once, so that one batch orders them. The first units exceed the batch's limit
+ * per creator with envelopes of an unknown client, so the block omits the last ones, which hold the copies.
+ */
+final class UnorderedCopiesBehavior implements ByzantineBehavior {
+    /** One more than a block takes from one creator. */
+    private static final int FULL_UNIT_COUNT = 9;
+
+    private static final int RUN_UNIT_COUNT = FULL_UNIT_COUNT + 1;
+    /** A unit that is this late cannot become a head, whose batch would end inside the run. */
+    private static final int LATE_ROUND_COUNT = 2;
+
+    private final AdversaryContext context;
+    private final NavigableMap<Long, PeerMessage> withheldUnits = new TreeMap<>();
+    /** The newest accepted envelopes that fit in one unit. Each run repeats them. */
+    private List<Envelope> copies = List.of();
+
+    private List<Envelope> previousContent = new ArrayList<>();
+    private long sentRound;
+
+    UnorderedCopiesBehavior(AdversaryContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
+        copies = context.fillUnit(Stream.concat(envelopes.stream(), copies.stream()));
+        Envelope filler = context.createUnsignedEnvelope(context.createRandomDigest(), 0, Integer.MAX_VALUE);
+        // The core keeps this list, and would leave units empty after a block has omitted the envelopes in it.
+        previousContent.clear();
+        previousContent = new ArrayList<>(
+                withheldUnits.size() % RUN_UNIT_COUNT < FULL_UNIT_COUNT
+                        ? context.fillUnit(Stream.generate(() -> filler))
+                        : copies);
+        return previousContent;
+    }
+
+    @Override
+    public void sendMessage(int peer, PeerMessage message, MessageSender sender) {
+        Unit unit = context.findOwnUnit(message);
+        if (unit == null || unit.getHeader().round() <= sentRound) {
+            sender.sendMessage(peer, message);
+        } else {
+            withheldUnits.putIfAbsent(unit.getHeader().round(), message);
+        }
+    }
+
+    @Override
+    public long runStep() {
+        if (withheldUnits.size() >= RUN_UNIT_COUNT + LATE_ROUND_COUNT) {
+            for (int index = 0; index < RUN_UNIT_COUNT; index++) {
+                sentRound = withheldUnits.firstKey();
+                context.ports()
+                        .network()
+                        .broadcast(withheldUnits.pollFirstEntry().getValue());
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,119 @@
+package org.nauset.simulator.cluster;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.crypto.ValidatorKeys;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.port.CoreDecorator;
+import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.ParentOverride;
+import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.simulator.adversary.Adversary;
+import org.nauset.simulator.adversary.ClientTreatment;
+
+/** Attaches the checks of an honest process, or the lies of a dishonest one, to each of its cores. */
+final class ProcessDecorator implements CoreDecorator {
+    private static final int REPLAYED_UNIT_COUNT = 32;
+
+    private final SimulatedCluster cluster;
+    private final int memberIndex;
+    private final UnaryOperator<PeerNetwork> networkObserver;
+
+    /** A liar sends these again in the next epoch, in which their creators sign the same rounds. */
+    private final Deque<UnitMessage> newestUnits = new ArrayDeque<>();
+
+    private ClusterContext epochContext;
+    private ParentOverride parentOverride;
+    private @Nullable Adversary adversary;
+    private @Nullable MutatingNetwork mutatingNetwork;
+    private @Nullable FetchLiarNetwork fetchLiarNetwork;
+
+    ProcessDecorator(
+            SimulatedCluster cluster,
+            int memberIndex,
+            ParentOverride parentOverride,
+            UnaryOperator<PeerNetwork> networkObserver) {
+        this.cluster = cluster;
+        this.memberIndex = memberIndex;
+        this.parentOverride = parentOverride;
+        this.networkObserver = networkObserver;
+        epochContext = cluster.keys.clusterContext();
+    }
+
+    void enterEpoch(ClusterContext newContext, int committeeIndex) {
+        epochContext = newContext;
+        fetchLiarNetwork = null;
+        Adversary previous = adversary;
+        adversary = cluster.createAdversary(memberIndex, newContext);
+        if (adversary != null && previous != null) {
+            adversary.inheritEnvelopes(previous);
+        }
+        if (parentOverride instanceof AdversarialParents parents) {
+            parentOverride = parents.withCommittee(newContext.getCommittee(), committeeIndex);
+        }
+    }
+
+    @Nullable
+    ClientTreatment findTreatment() {
+        return adversary == null ? null : adversary.getClientTreatment();
+    }
+
+    /** Returns when to call it again. */
+    long runStep() {
+        if (fetchLiarNetwork != null) {
+            fetchLiarNetwork.runStep();
+        }
+        return adversary == null ? Long.MAX_VALUE : adversary.runStep();
+    }
+
+    @Override
+    public ValidatorKeys decorateKeys(ValidatorKeys keys) {
+        return adversary == null ? keys : adversary.decorateKeys(keys);
+    }
+
+    @Override
+    public CorePorts decoratePorts(CorePorts ports) {
+        newestUnits.forEach(ports.network()::broadcast);
+        fetchLiarNetwork = cluster.createFetchLiarNetwork(memberIndex, epochContext, ports.network());
+        PeerNetwork network = fetchLiarNetwork != null ? fetchLiarNetwork : ports.network();
+        mutatingNetwork = cluster.createMutatingNetwork(memberIndex, epochContext, network);
+        CorePorts observed = new CorePorts(
+                ports.clock(),
+                ports.tasks(),
+                mutatingNetwork != null ? mutatingNetwork : networkObserver.apply(network),
+                ports.store(),
+                ports.envelopes(),
+                ports.blockListener(),
+                parentOverride);
+        return adversary == null ? observed : adversary.decoratePorts(observed);
+    }
+
+    @Override
+    public VerifiedMessage rewriteMessage(VerifiedMessage message) {
+        return adversary == null ? message : adversary.rewriteMessage(message);
+    }
+
+    @Override
+    public void observeMessage(int peerIndex, VerifiedMessage message) {
+        if (adversary == null) {
+            return;
+        }
+        adversary.observeMessage(peerIndex, message);
+        if (fetchLiarNetwork != null) {
+            fetchLiarNetwork.observeMessage(peerIndex, message.getMessage());
+        }
+        if (mutatingNetwork != null) {
+            mutatingNetwork.recordMessage(message.getMessage());
+        }
+        if (message.getMessage() instanceof UnitMessage unit) {
+            newestUnits.add(unit);
+            if (newestUnits.size() > REPLAYED_UNIT_COUNT) {
+                newestUnits.removeFirst();
+            }
+        }
+    }
+}

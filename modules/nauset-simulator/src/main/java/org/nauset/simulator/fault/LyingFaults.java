@@ -1,0 +1,94 @@
+package org.nauset.simulator.fault;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nauset.simulator.cluster.FetchLies;
+import org.nauset.simulator.cluster.SimulatedCluster;
+import org.nauset.simulator.cluster.SimulatedValidator;
+import org.nauset.simulator.engine.EventScheduler;
+import org.nauset.simulator.engine.SeededRandom;
+import org.nauset.simulator.engine.SimulationContext;
+import org.nauset.simulator.network.SimulatedNetwork;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+
+/** Chooses the lying validators of a run and what they do. */
+final class LyingFaults {
+    /** A flood of signatures costs only CPU time, which seeded runs do not model. */
+    private static final List<FaultAction> ACTIONS = Arrays.stream(FaultAction.values())
+            .filter(action -> action.isLying() && !action.floodsSignatures())
+            .toList();
+
+    private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
+
+    private LyingFaults() {}
+
+    /**
+     * f validators aim at fetching. One honest validator, whose link is slow, is cut off while they withhold their shares, and
+     * the cluster needs it once they stop. They skip rounds in short pauses before.
+     */
+    static void assignFetchLies(SimulatedCluster cluster, long periodMicros) {
+        SimulationContext context = cluster.getContext();
+        SeededRandom random = context.random();
+        int validatorCount = cluster.getGenesis().getValidatorCount();
+        List<Integer> indexes = random.drawSample(
+                IntStream.range(0, validatorCount).boxed().toList(),
+                cluster.getGenesis().getFaultBound() + 1);
+        int laggingIndex = indexes.getFirst();
+        List<Integer> liars = indexes.subList(1, indexes.size());
+        long shareEndMicros = random.nextLong(periodMicros / 4, 3 * periodMicros / 4);
+        long unitEndMicros = random.nextLong(shareEndMicros, periodMicros);
+        context.coverage().incrementCount("lies_about_fetching");
+        context.traceEvent(() -> "fetch lies of validators=" + liars + " against validator=" + laggingIndex);
+        cluster.assignLies(List.of(Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.CENSOR, liars, 2)));
+        cluster.setFetchLies(new FetchLies(shareEndMicros, unitEndMicros));
+
+        SimulatedNetwork network = cluster.getNetwork();
+        for (int liar : liars) {
+            long pauseMicros = random.nextLong(shareEndMicros / 2);
+            SimulatedValidator validator = cluster.getValidators().get(liar);
+            context.scheduler().scheduleAt(pauseMicros, () -> validator.changePauseCount(1));
+            context.scheduler().scheduleAt(pauseMicros + shareEndMicros / 4, () -> validator.changePauseCount(-1));
+        }
+        for (int peer = 0; peer < validatorCount; peer++) {
+            int sender = peer;
+            long delayMicros = random.nextBoolean() ? random.nextLong(MAX_EXTRA_DELAY_MICROS) : 0;
+            network.setExtraDelayMicros(sender, laggingIndex, delayMicros);
+            context.scheduler().scheduleAt(shareEndMicros, () -> network.changeCutCount(sender, laggingIndex, 1));
+            context.scheduler().scheduleAt(periodMicros, () -> {
+                network.setExtraDelayMicros(sender, laggingIndex, 0);
+                network.changeCutCount(sender, laggingIndex, -1);
+            });
+        }
+    }
+
+    /** Up to f validators lie. Each lie starts within the period, and half of them never end. */
+    static void assignLies(SimulatedCluster cluster, long periodMicros) {
+        SeededRandom random = cluster.getContext().random();
+        int faultBound = cluster.getGenesis().getFaultBound();
+        List<Integer> liars = random.drawSample(
+                IntStream.range(0, cluster.getGenesis().getValidatorCount())
+                        .boxed()
+                        .toList(),
+                random.drawOneOf(faultBound, faultBound, random.nextInt(faultBound) + 1));
+        double periodSeconds = (double) periodMicros / EventScheduler.MICROS_PER_SECOND;
+        List<Fault> faults = new ArrayList<>();
+        for (FaultAction action : random.drawSample(ACTIONS, random.drawOneOf(1, 1, 2, 3, ACTIONS.size()))) {
+            double atSeconds = random.drawBoolean(0.3) ? 0 : random.nextDouble(periodSeconds);
+            faults.add(Fault.createLie(
+                    atSeconds,
+                    random.nextBoolean() ? Fault.NO_END_SECONDS : random.nextDouble(atSeconds, periodSeconds),
+                    action,
+                    random.nextBoolean() ? liars : random.drawSample(liars, random.nextInt(liars.size()) + 1),
+                    (int) random.drawLogUniform(2, 200)));
+            cluster.getContext().coverage().incrementCount("lies_" + action.getName());
+        }
+        cluster.getContext().traceEvent(() -> "lies " + faults);
+        cluster.assignLies(faults);
+        if (random.drawBoolean(0.4)) {
+            cluster.setMutationProbability(random.drawLogUniform(10, 600) / 1000.0);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package org.nauset.simulator.model;
+
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.nauset.client.ClientException;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Submission;
+import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.client.internal.routing.GatewayPorts;
+import org.nauset.client.internal.routing.ValidatorDirectory;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ClientRole;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/** A production gateway with its application, its ports into the model, and its part of the ledger. */
+final class ModelGateway implements GatewayPorts {
+    private static final Bytes PAYLOAD = Bytes.wrap(new byte[ModelCluster.PAYLOAD_BYTES]);
+    private static final Digest PAYLOAD_DIGEST = EntryLeaf.computePayloadDigest(PAYLOAD);
+
+    final int memberIndex;
+    /** By ordinal. */
+    final List<Receipt> receipts = new ArrayList<>();
+
+    final Set<ModelConnection> streamingConnections = new LinkedHashSet<>();
+    /** By open sequence number, the first round in which a unit had a valid copy. */
+    final Map<Long, Integer> unitRounds = new HashMap<>();
+
+    final Set<Long> forgedSequences = new HashSet<>();
+    private final ModelCluster cluster;
+    private final GatewaySettings settings;
+    private final ValidatorDirectory directory;
+    private final BitSet finalSequences = new BitSet();
+    /** The application's journal: the submission time of each instruction without a receipt. */
+    private final Map<Long, Long> submissionMillis = new HashMap<>();
+
+    private Gateway gateway;
+    private long nextOrdinal;
+    private long nextSequence;
+
+    ModelGateway(ModelCluster cluster, int memberIndex, boolean isOrdered) {
+        settings = GatewaySettings.DEFAULTS.withOrdered(isOrdered);
+        this.cluster = cluster;
+        this.memberIndex = memberIndex;
+        directory = new ValidatorDirectory(
+                cluster.genesis.createCommittee(),
+                cluster.scenario.incident() == ModelScenario.Incident.CENSOR_ALL_LINKS
+                        ? IntStream.range(0, 7)
+                                .mapToObj(offset -> (memberIndex + offset) % cluster.genesis.getFaultBound())
+                                .toList()
+                        : List.of());
+        gateway = openGateway();
+    }
+
+    void restartGateway() {
+        gateway.close();
+        gateway = openGateway();
+    }
+
+    void submitInstruction() {
+        try {
+            Submission submission = cluster.scenario.suppliesSequences()
+                    ? gateway.submit(nextSequence, PAYLOAD)
+                    : gateway.submit(PAYLOAD);
+            nextSequence = submission.sequence() + 1;
+            submissionMillis.put(nextSequence - 1, getMillis());
+            cluster.measurements.openCount++;
+        } catch (ClientException exception) {
+            Preconditions.checkState(exception.getCode() == ErrorCode.OVERLOADED, exception);
+            cluster.measurements.recordRefusal(memberIndex);
+        }
+    }
+
+    long getLatencyMillis() {
+        return gateway.getStatistics().latencyMillis();
+    }
+
+    boolean isAtHome() {
+        return gateway.getStatistics().primaryValidatorIndex() == memberIndex;
+    }
+
+    boolean isFinal(long sequence) {
+        return finalSequences.get((int) sequence);
+    }
+
+    /** Returns false if the block skips the envelope as out of order. */
+    boolean applyEnvelope(Envelope envelope, Checkpoint checkpoint) {
+        long sequence = envelope.getFirstSequence();
+        if (envelope.isOrdered() && sequence > receipts.size()) {
+            return false;
+        }
+        if (!isFinal(sequence)) {
+            finalSequences.set((int) sequence);
+            unitRounds.remove(sequence);
+            EntryLeaf leaf = new EntryLeaf(
+                    0, EntryKind.INSTRUCTION, memberIndex, Digest.ZERO, receipts.size(), sequence, PAYLOAD_DIGEST);
+            receipts.add(new Receipt(leaf, Bytes.EMPTY, checkpoint));
+        }
+        return true;
+    }
+
+    void publishReceipts() {
+        streamingConnections.forEach(ModelConnection::sendReceipts);
+    }
+
+    @Override
+    public Genesis getGenesis() {
+        return cluster.genesis;
+    }
+
+    @Override
+    public ClientIdentity getIdentity() {
+        return new ClientIdentity(ClientRole.GATEWAY, memberIndex, Digest.ZERO.toBytes());
+    }
+
+    @Override
+    public ValidatorDirectory getDirectory() {
+        return directory;
+    }
+
+    @Override
+    public long getMillis() {
+        return cluster.getMillis();
+    }
+
+    @Override
+    public void scheduleTask(long delayMillis, Runnable task) {
+        cluster.measurements.taskCount++;
+        cluster.scheduleTask(delayMillis, task);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return cluster.random;
+    }
+
+    @Override
+    public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
+        return new ModelConnection(cluster, this, cluster.validators.get(validatorIndex), listener);
+    }
+
+    @Override
+    public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
+        return CompletableFuture.completedFuture(unsignedEnvelopes);
+    }
+
+    private Gateway openGateway() {
+        GatewayStart start = new GatewayStart(
+                nextOrdinal, nextSequence, Maps.asMap(submissionMillis.keySet(), sequence -> PAYLOAD), Set.of());
+        return Gateway.open(this, settings, start, this::handleReceipt);
+    }
+
+    private void handleReceipt(Receipt receipt) {
+        Preconditions.checkState(receipt.leaf().ordinal() == nextOrdinal++, receipt);
+        cluster.measurements.recordReceipt(
+                memberIndex, submissionMillis.remove(receipt.leaf().sequence()), getMillis());
+    }
+}

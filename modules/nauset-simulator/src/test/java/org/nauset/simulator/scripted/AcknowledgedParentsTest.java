@@ -1,0 +1,263 @@
+package org.nauset.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.Acknowledgement;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.unit.UnitReference;
+import org.nauset.simulator.engine.EventScheduler;
+
+/** Heavy units: when they are linked, fetched and dropped. */
+class AcknowledgedParentsTest {
+    private static final int MAX_UNIT_BYTES = 65 << 10;
+    private static final int FULL_PAYLOAD_COUNT = 60;
+
+    private long nextSequence;
+
+    @Test
+    void heavyUnitIsLinkedAndFetchedOnlyAfterAQuorumHoldsIt() {
+        ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        UnitMessage unit = signFullUnit(cluster, liar);
+        liar.network.send(0, unit);
+        liar.network.broadcast(createAcknowledgement(unit));
+
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isZero();
+        assertThat(countFetches(cluster)).isZero();
+
+        liar.network.send(1, unit);
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isPositive();
+    }
+
+    @Test
+    void quorumThatOnlyOneValidatorSeesStopsNoRound() {
+        ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        UnitMessage unit = signFullUnit(cluster, liar);
+        liar.network.send(0, unit);
+        liar.network.send(1, unit);
+        liar.network.send(0, createAcknowledgement(unit));
+
+        cluster.runFor(600);
+
+        assertThat(cluster.getStatus(2).nextPosition()).isEqualTo(FULL_PAYLOAD_COUNT);
+    }
+
+    @Test
+    void heavyForkVariantThatNobodyLinksIsNotPushed() {
+        ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        Set<Integer> senders = new TreeSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (isFullUnit(delivery.message())) {
+                senders.add(delivery.sender());
+            }
+        });
+        long round = cluster.pauseRounds();
+        for (int peer : List.of(0, 1, 2, 0)) {
+            liar.network.send(peer, liar.signUnit(round, UnitPayload.encode(List.of(signFullEnvelope(cluster)))));
+        }
+
+        cluster.resumeRounds();
+        cluster.waitForIdenticalBlocks(10);
+
+        assertThat(cluster.getStatus(1).mutedValidators()).containsExactly(3);
+        assertThat(senders).containsExactly(3);
+    }
+
+    /** The creator is validator 5. A unit is 0.9 full, so nine fill the window. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void senderPutsOnlyOneWindowOfUnlinkedUnitsInTheLog(int sender) {
+        ScriptedCluster cluster = startCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(5, 6);
+        });
+        Set<Long> admittedRounds = new TreeSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof Acknowledgement acknowledgement) {
+                acknowledgement.items().stream()
+                        .filter(item -> item.creator() == 5)
+                        .forEach(item -> admittedRounds.add(item.round()));
+            }
+        });
+        long startMicros = cluster.simulation.getContext().getNowMicros();
+
+        for (int count = 0; count < 30; count++) {
+            cluster.getByzantinePeer(sender).network.send(0, signFullUnit(cluster, cluster.getByzantinePeer(5)));
+        }
+
+        long elapsedSeconds =
+                (cluster.simulation.getContext().getNowMicros() - startMicros) / EventScheduler.MICROS_PER_SECOND;
+        assertThat(elapsedSeconds).isLessThan(10);
+        assertThat(admittedRounds).hasSizeBetween(10, 9 + (int) elapsedSeconds / 2);
+    }
+
+    @Test
+    void creatorHoldsEnvelopesBackUntilLostAcknowledgementsAreRepeated() {
+        ScriptedCluster cluster = startCluster(_ -> {});
+        Set<UnitReference> fullUnits = new TreeSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (isFullUnit(delivery.message())) {
+                fullUnits.add(((UnitMessage) delivery.message()).unit().getReference());
+            }
+        });
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof Acknowledgement);
+
+        submitFullUnits(cluster, 20);
+
+        assertThat(fullUnits).hasSize(7);
+        assertThat(cluster.getStatus(1).nextPosition()).isZero();
+        cluster.dropDeliveries(_ -> false);
+        long acceptedCount = cluster.getProcess(0).getQueueStatistics().acceptedCount();
+        assertThat(acceptedCount).isGreaterThan(7);
+        cluster.waitUntilAll(
+                "every accepted envelope", status -> status.nextPosition() == acceptedCount * FULL_PAYLOAD_COUNT);
+        assertThat(cluster.getProcess(0).getQueueStatistics().requeuedCount()).isZero();
+    }
+
+    @Test
+    void unitThatEveryQuorumNeedsIsAcknowledgedAfterARestartOfAll() {
+        ScriptedCluster cluster = startCluster(_ -> {});
+        cluster.stopValidator(3);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof Acknowledgement);
+        submitFullUnits(cluster, 1);
+        cluster.runFor(1000);
+        assertThat(cluster.getStatus(1).nextPosition()).isZero();
+
+        cluster.restartAllValidators();
+        cluster.dropDeliveries(_ -> false);
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(10)))
+                .hasSize(FULL_PAYLOAD_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void peerOfVersion3AcknowledgesEverythingOnlyBeforeProtocolVersion4(boolean isPreviousVersion) {
+        ScriptedCluster cluster = startCluster(script -> {
+            if (isPreviousVersion) {
+                script.startInPreviousVersion();
+            }
+        });
+        List.of(2, 3).forEach(peer -> cluster.simulation.getNetwork().setPeerVersion(peer, PeerVersion.V3));
+
+        submitFullUnits(cluster, 1);
+        cluster.runFor(1000);
+
+        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(isPreviousVersion ? FULL_PAYLOAD_COUNT : 0);
+    }
+
+    /** The creator's uplink sends the 15 copies of a unit one after another, within 150 ms. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unitThatIsQueuedOnItsCreatorsUplinkIsFetchedOnlyWithoutAcknowledgements(boolean ignoresAcknowledgements) {
+        ScriptedCluster cluster = startCluster(script -> {
+            script.validatorCount = 16;
+            script.delayModel = (_, _) -> 15_000;
+            script.ignoresAcknowledgements = ignoresAcknowledgements;
+        });
+        int[] copyCount = {0};
+        cluster.observeDeliveries(
+                delivery -> copyCount[0] += isFullUnit(delivery.message()) && delivery.sender() != 0 ? 1 : 0);
+        for (int peer = 1; peer < 16; peer++) {
+            cluster.simulation.getNetwork().setExtraDelayMicros(0, peer, 10_000L * peer);
+        }
+
+        submitFullUnits(cluster, 40);
+
+        if (ignoresAcknowledgements) {
+            assertThat(copyCount[0]).isGreaterThan(40);
+        } else {
+            assertThat(copyCount[0]).isZero();
+            assertThat(cluster.getStatus(1).suspectedCreatorCount()).isZero();
+        }
+        assertThat(cluster.getStatus(1).nextPosition()).isGreaterThan(nextSequence / 2);
+    }
+
+    @Test
+    void creatorIsSuspectedForAWhileAfterMoreThanFValidatorsHaveFetchedItsLightUnit() {
+        ScriptedCluster cluster = startCluster(_ -> {});
+        List<Integer> creators = List.of(0, 1, 2, 3);
+        cluster.runByteLoad(1000, 500, creators);
+        assertThat(cluster.getStatus(0).suspectedCreatorCount()).isZero();
+
+        cluster.dropDeliveries(delivery -> delivery.sender() == 3 && delivery.recipient() != 0);
+        cluster.runByteLoad(1000, 500, creators);
+        long fetchCount = countFetches(cluster);
+        cluster.runByteLoad(1000, 500, creators);
+
+        assertThat(cluster.getStatus(0).suspectedCreatorCount()).isEqualTo(1);
+        assertThat(countFetches(cluster)).isEqualTo(fetchCount);
+        assertThat(cluster.getStatus(1).newestRounds().get(3)).isLessThan(cluster.getReportedHeight() - 15);
+        cluster.dropDeliveries(_ -> false);
+        cluster.waitUntilAll("the end of the suspicion", status -> status.suspectedCreatorCount() == 0);
+    }
+
+    private static ScriptedCluster startCluster(Consumer<ClusterScript> customizer) {
+        return new ScriptedCluster(customizer.andThen(script -> script.maxUnitBytes = MAX_UNIT_BYTES));
+    }
+
+    private static boolean isFullUnit(PeerMessage message) {
+        return message instanceof UnitMessage unit && unit.unit().payload().getLength() > MAX_UNIT_BYTES / 2;
+    }
+
+    private static Acknowledgement createAcknowledgement(UnitMessage unit) {
+        return new Acknowledgement(
+                List.of(new Acknowledgement.Item(unit.unit().getReference(), /* isFetched= */ false)));
+    }
+
+    private static long countFetches(ScriptedCluster cluster) {
+        return cluster.listRunningIndexes().stream()
+                .mapToLong(index -> cluster.getStatus(index).fetchRequestCount())
+                .sum();
+    }
+
+    private void submitFullUnits(ScriptedCluster cluster, int unitCount) {
+        for (int count = 0; count < unitCount; count++) {
+            cluster.submitEnvelope(0, signFullEnvelope(cluster));
+            cluster.runFor(50);
+        }
+    }
+
+    private UnitMessage signFullUnit(ScriptedCluster cluster, ByzantinePeer creator) {
+        UnitMessage unit =
+                creator.signUnit(cluster.pauseRounds(), UnitPayload.encode(List.of(signFullEnvelope(cluster))));
+        cluster.resumeRounds();
+        return unit;
+    }
+
+    private Envelope signFullEnvelope(ScriptedCluster cluster) {
+        nextSequence += FULL_PAYLOAD_COUNT;
+        EnvelopeHeader header = new EnvelopeHeader(
+                WireFormat.forRules(cluster.keys.clusterContext().getCommittee().getRules()),
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                cluster.getGateway().computeId());
+        List<Bytes> payloads = Collections.nCopies(FULL_PAYLOAD_COUNT, Bytes.wrap(new byte[1000]));
+        return cluster.recordSigned(
+                cluster.getGateway(),
+                Envelope.createUnsigned(header, nextSequence - FULL_PAYLOAD_COUNT, payloads, List.of())
+                        .copyWithSignature(
+                                cluster.getSigningContext(),
+                                cluster.keys.gatewayKeys().getFirst()));
+    }
+}

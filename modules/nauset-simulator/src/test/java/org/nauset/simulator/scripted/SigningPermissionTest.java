@@ -1,0 +1,360 @@
+package org.nauset.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.message.RecoveryReply;
+import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.SigningClaim;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.simulator.cluster.ValidatorDisk;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+
+/** A second instance with the same keys, and the operator's mark. */
+class SigningPermissionTest {
+    private static final int INDEX = 3;
+
+    /** The lie never starts. It only lets validator 3 fork without failing the checkers. */
+    private ScriptedCluster cluster = new ScriptedCluster(script ->
+            script.lies = List.of(Fault.createLie(3600, Fault.NO_END_SECONDS, FaultAction.CENSOR, List.of(INDEX), 2)));
+
+    private final ByzantinePeer otherInstance = new ByzantinePeer(cluster, INDEX);
+
+    SigningPermissionTest() {
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message) {
+                otherInstance.recordUnit(message);
+            }
+        });
+        cluster.waitForHeight(10);
+    }
+
+    @Test
+    void recoveringInstanceSignsOnlyAfterTheOtherHasStopped() {
+        cluster.stopValidator(INDEX);
+        cluster.wipeDisk(INDEX);
+        cluster.runFor(200);
+        cluster.startValidator(INDEX);
+
+        for (int unitIndex = 0; unitIndex < 30; unitIndex++) {
+            otherInstance.network.broadcast(
+                    otherInstance.signUnit(cluster.getStatus(0).quorumRound(), Bytes.EMPTY));
+            cluster.runFor(1000);
+            assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
+        }
+
+        cluster.runFor(16_000);
+        assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+        assertThat(cluster.getEventCount("mutings")).isZero();
+    }
+
+    @Test
+    void resumedInstanceDoesNotSignTheRoundThatAnotherSignedMeanwhile() {
+        long round = cluster.pauseRounds();
+        cluster.getValidator(INDEX).changePauseCount(1);
+        otherInstance.network.broadcast(otherInstance.signUnit(round + 1, Bytes.EMPTY));
+        cluster.runFor(3000);
+        cluster.resumeRounds();
+
+        cluster.getValidator(INDEX).changePauseCount(-1);
+        cluster.runFor(1000);
+
+        assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+        assertThat(cluster.getEventCount("mutings")).isZero();
+    }
+
+    /** The other instance may sign at any moment, and this one would not see its unit in time. */
+    @Test
+    void firstInstanceDoesNotSignAfterAnotherHasFinishedItsRecovery() {
+        assertFirstInstanceWaitsAfterARecovery();
+    }
+
+    @Test
+    void claimsOfProcessesThatNeverSignedStopNoIntactValidators() {
+        long round = cluster.pauseRounds();
+        List.of(0, 1).forEach(index -> sendClaim(index, round + 1));
+        cluster.runFor(100);
+
+        List.of(0, 1).forEach(cluster::stopValidator);
+        List.of(0, 1).forEach(cluster::startValidator);
+        cluster.resumeRounds();
+
+        cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void repliesThatPrecedeAClaimPermitNoUnitAfterALongPause() {
+        long round = cluster.pauseRounds();
+        cluster.stopValidator(0);
+        cluster.resumeRounds();
+        cluster.delayDeliveries(
+                delivery -> delivery.message() instanceof RecoveryReply reply && reply.claim() == null ? 6000 : 0);
+        cluster.startValidator(0);
+        cluster.runFor(200);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof RecoveryReply);
+        sendClaim(0, round + 5);
+
+        cluster.runFor(6200);
+        cluster.dropDeliveries(_ -> false);
+        cluster.runFor(2000);
+
+        assertThat(cluster.getValidator(0).getHighestSentRound()).isEqualTo(round);
+    }
+
+    /** The first instance may sign until 14 s after its request, and its unit may take 10 s more. */
+    @Test
+    void recoveryOutlastsTheExtendedPassOfAnotherInstance() {
+        otherInstance.network.broadcast(new RecoveryRequest(1, null, 10_000));
+        cluster.runFor(100);
+
+        cluster.replaceDisk(INDEX);
+        cluster.runFor(24_000);
+
+        assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
+        cluster.runFor(6000);
+        assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+    }
+
+    @Test
+    void instanceThatSeesAnotherSignRenewsNoClaim() {
+        Set<SigningClaim> claims = new HashSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof RecoveryRequest request && request.claim() != null) {
+                claims.add(request.claim());
+            }
+        });
+        cluster.replaceDisk(INDEX);
+
+        for (int unitIndex = 0; unitIndex < 30; unitIndex++) {
+            cluster.runFor(1000);
+            otherInstance.network.broadcast(
+                    otherInstance.signUnit(cluster.getStatus(0).quorumRound(), Bytes.EMPTY));
+        }
+
+        assertThat(claims).hasSize(1);
+    }
+
+    /** Its claim was of the previous epoch, and an observer makes none, so another process may enter the epoch beside it. */
+    @Test
+    void instanceThatHasNotSignedSinceItsRecoveryClaimsTheNextEpochFirst() {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
+        cluster.limitRounds(0, 0);
+        cluster.replaceDisk(0);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
+        cluster.runFor(1000);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        long startHeight = changes.activateNewestVersion().startHeight();
+        cluster.waitUntil("the next epoch", () -> changes.getEpoch(0) == 1);
+
+        cluster.resumeRounds();
+        cluster.runFor(4000);
+
+        assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(startHeight);
+        changes.waitForVoters(0);
+    }
+
+    @Test
+    void recoveringInstanceYieldsToALaterClaim() {
+        cluster.replaceDisk(INDEX);
+        cluster.runFor(3000);
+
+        sendClaim(INDEX, cluster.getStatus(0).quorumRound() + 1);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
+        cluster.waitUntil("a unit", () -> cluster.getStatus(INDEX).phase() == CoreStatus.Phase.ACTIVE);
+    }
+
+    @Test
+    void markCanBeRemovedAfterTheMarkedDiskHasMadeAClaim() {
+        cluster.stopValidator(0);
+        cluster.getValidator(0).getDisk().markRecovering();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+        cluster.stopValidator(1);
+
+        cluster.stopValidator(0);
+        cluster.getValidator(0).getDisk().removeMark();
+        cluster.startValidator(0);
+
+        cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void unmarkedBackupDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds() {
+        restoreBackupWithoutTheNewestUnit(() -> {});
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    @Test
+    void markedMachineSnapshotDoesNotRepeatAUnitThatOnlyAnUnreachablePeerHolds() {
+        restoreBackupWithoutTheNewestUnit(() -> {
+            cluster.getValidator(0).getWitness().eraseRound();
+            cluster.getValidator(0).getDisk().markRecovering();
+        });
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    /** Nothing distinguishes it from a restart (journal/bug-unmarked-rollback-fork.md), so it counts among the f. */
+    @Test
+    void unmarkedMachineSnapshotThatSignsARoundTwiceLeavesTheOthersInAgreement() {
+        cluster = new ScriptedCluster(script ->
+                script.lies = List.of(Fault.createLie(3600, Fault.NO_END_SECONDS, FaultAction.CENSOR, List.of(0), 2)));
+        SetMultimap<Long, Digest> digestsByRound = HashMultimap.create();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message
+                    && message.unit().getHeader().creator() == 0) {
+                digestsByRound.put(
+                        message.unit().getHeader().round(),
+                        message.unit().getReference().digest());
+            }
+        });
+        restoreBackupWithoutTheNewestUnit(cluster.getValidator(0).getWitness()::eraseRound);
+
+        cluster.startValidator(INDEX);
+
+        assertThat(digestsByRound.asMap().values()).anyMatch(digests -> digests.size() == 2);
+        cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void staleDiskStaysKnownAfterAPowerLossInAStoppedCluster() {
+        ValidatorDisk disk = cluster.getValidator(0).getDisk();
+        cluster.pauseRounds();
+        Runnable restoreBackup = disk.createBackup();
+        cluster.resumeRounds();
+        cluster.waitForHeight(20);
+        cluster.stopValidator(1);
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        restoreBackup.run();
+        cluster.getValidator(0).getWitness().eraseRound();
+        disk.markRecovering();
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && !(delivery.message() instanceof RecoveryReply));
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+
+        cluster.stopValidator(0);
+        disk.losePower();
+        disk.removeMark();
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0);
+        cluster.startValidator(0);
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    private void assertFirstInstanceWaitsAfterARecovery() {
+        cluster.limitRounds(INDEX, 0);
+        cluster.runFor(200);
+        long round = cluster.getStatus(INDEX).lastSignedRound();
+        cluster.stopValidator(INDEX);
+        Runnable restoreFirstDisk = cluster.getValidator(INDEX).getDisk().createBackup();
+        cluster.wipeDisk(INDEX);
+        cluster.startValidator(INDEX);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(INDEX).lastSignedRound() > 0);
+
+        cluster.stopValidator(INDEX);
+        restoreFirstDisk.run();
+        cluster.resumeRounds();
+        cluster.startValidator(INDEX);
+        cluster.runFor(4000);
+
+        assertThat(cluster.getStatus(0).newestRounds().get(INDEX)).isEqualTo(round);
+        cluster.waitUntil("a unit", () -> cluster.getStatus(0).newestRounds().get(INDEX) > round);
+    }
+
+    private void sendClaim(int index, long round) {
+        SigningClaim claim = SigningClaim.sign(
+                cluster.getSigningContext(),
+                cluster.keys.validatorKeys().get(index).validatorKey(),
+                index,
+                round,
+                1);
+        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(1, claim, 0));
+    }
+
+    private void restoreBackupWithoutTheNewestUnit(Runnable restoreKeyDirectory) {
+        long round = cluster.pauseRounds();
+        Runnable restoreBackup = cluster.getValidator(0).getDisk().createBackup();
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0 && delivery.recipient() != INDEX);
+        cluster.limitRounds(0, round + 1);
+        cluster.runFor(200);
+        assertThat(cluster.getStatus(INDEX).newestRounds().getFirst()).isEqualTo(round + 1);
+        cluster.stopValidator(INDEX);
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        restoreBackup.run();
+        restoreKeyDirectory.run();
+        cluster.runFor(100);
+
+        cluster.dropDeliveries(_ -> false);
+        cluster.resumeRounds();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+    }
+
+    @Test
+    void validatorThatWasMutedWhileStoppedLearnsItAtItsStart() {
+        long round = cluster.pauseRounds();
+        UnitMessage conflictingUnit = otherInstance.signUnit(round, Bytes.EMPTY);
+        otherInstance.network.broadcast(conflictingUnit);
+        cluster.runFor(10);
+        cluster.stopValidator(INDEX);
+        cluster.runFor(2000);
+
+        cluster.startValidator(INDEX);
+        assertThat(cluster.getStatus(INDEX).mutedValidators()).isEmpty();
+        cluster.runFor(1000);
+
+        assertThat(cluster.getStatus(INDEX).mutedValidators()).containsExactly(INDEX);
+    }
+
+    @Test
+    void clusterResumesWhenTheMarkIsRemovedFromOneOfTwoIntactDisks() {
+        for (int index : List.of(0, 1)) {
+            cluster.stopValidator(index);
+            cluster.getValidator(index).getDisk().markRecovering();
+            cluster.startValidator(index);
+        }
+        cluster.runFor(20_000);
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+
+        cluster.stopValidator(0);
+        cluster.getValidator(0).getDisk().removeMark();
+        cluster.startValidator(0);
+
+        cluster.waitForIdenticalBlocks(10);
+        assertThat(cluster.getEventCount("mutings")).isZero();
+    }
+
+    @Test
+    void markStaysOnABackupThatAPeerHasShownToBeStale() {
+        ValidatorDisk disk = cluster.getValidator(0).getDisk();
+        Runnable restoreBackup = disk.createBackup();
+        cluster.waitForHeight(20);
+        cluster.stopValidator(0);
+        cluster.wipeDisk(0);
+        restoreBackup.run();
+        disk.markRecovering();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+        cluster.stopValidator(0);
+
+        disk.removeMark();
+
+        cluster.startValidator(0);
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0);
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+}

@@ -2,28 +2,27 @@ package org.nauset.cli.gateway;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.ListenOptions;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.JournalSettings;
-import org.nauset.http.gateway.BearerToken;
-import org.nauset.http.gateway.GatewayHandler;
-import org.nauset.http.gateway.GatewayServer;
-import org.nauset.http.gateway.ServerCertificate;
+import org.nauset.http.gateway.GatewayService;
+import org.nauset.http.server.BearerToken;
+import org.nauset.http.server.HttpServer;
+import org.nauset.http.server.ServiceHandler;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Genesis;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,10 +30,10 @@ import picocli.CommandLine.Option;
 /** {@code nauset gateway}. */
 @Command(name = "gateway", description = "Runs a durable gateway for applications that use HTTP.")
 public final class GatewayCommand {
+    private static final int DEFAULT_PORT = 7080;
+
     /** After SIGTERM or SIGINT. A receipt that the journal lacks may be pruned before the next start. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
-
-    private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
     static final class ServeOptions {
         @Mixin
@@ -47,12 +46,8 @@ public final class GatewayCommand {
                 description = "Holds the bearer token and the SQLite journal.")
         Path stateDirectory;
 
-        @Option(
-                names = "--listen",
-                paramLabel = "HOST:PORT",
-                defaultValue = "127.0.0.1:7080",
-                description = "Default: 127.0.0.1:7080. Any other than a loopback address needs TLS.")
-        String listenAddress;
+        @Mixin
+        ListenOptions listenOptions;
 
         @Option(
                 names = "--journal-url",
@@ -66,26 +61,6 @@ public final class GatewayCommand {
                 paramLabel = "H",
                 description = "How long a key is remembered after its outcome. Default: 168.")
         int keyRetentionHours = (int) JournalSettings.DEFAULT_KEY_RETENTION.toHours();
-
-        @ArgGroup(exclusive = false)
-        @Nullable
-        TlsFiles tlsFiles;
-    }
-
-    static final class TlsFiles {
-        @Option(
-                names = "--tls-certificate",
-                required = true,
-                paramLabel = "FILE",
-                description = "The PEM certificate chain.")
-        Path certificateFile;
-
-        @Option(
-                names = "--tls-key",
-                required = true,
-                paramLabel = "FILE",
-                description = "Its unencrypted PEM private key.")
-        Path keyFile;
     }
 
     @Command(
@@ -94,14 +69,8 @@ public final class GatewayCommand {
     void serveRequests(@Mixin ServeOptions options) throws Exception {
         JournalSettings journal = createJournalSettings(options);
         ClientConfig config = ClientConfig.read(options.configOption.getFile());
-        ServerCertificate certificate = options.tlsFiles == null
-                ? null
-                : new ServerCertificate(options.tlsFiles.certificateFile, options.tlsFiles.keyFile, Instant.now());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
-        try (GatewayServer server = new GatewayServer(
-                        UsageException.parseAddressOption(options.listenAddress),
-                        certificate,
-                        GatewayServer.MAX_CONNECTION_COUNT);
+        try (HttpServer server = options.listenOptions.bindServer(DEFAULT_PORT);
                 ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             BearerToken token = BearerToken.readOrCreate(options.stateDirectory);
@@ -110,9 +79,9 @@ public final class GatewayCommand {
             try (DurableGateway gateway =
                     DurableGateway.open(context, credentials, GatewaySettings.fromConfig(config), journal)) {
                 opened.complete(gateway);
-                server.startServing(new GatewayHandler(gateway, token));
+                server.startServing(new ServiceHandler(new GatewayService(gateway), token));
                 System.err.println("Listening on " + server.getUrl());
-                waitForTermination(gateway.waitForTermination(), certificate);
+                server.waitForTermination(gateway.waitForTermination());
             } finally {
                 opened.cancel(false);
             }
@@ -134,15 +103,6 @@ public final class GatewayCommand {
         SecretKeyFile.write(
                 outputFile,
                 credentials.deriveRequestSecret(genesis.computeSigningContext().clusterId()));
-    }
-
-    private static void waitForTermination(CompletableFuture<Void> termination, @Nullable ServerCertificate certificate)
-            throws Exception {
-        while (certificate != null && !termination.isDone()) {
-            certificate.reloadFiles(Instant.now());
-            Thread.sleep(CERTIFICATE_RELOAD_INTERVAL);
-        }
-        termination.get();
     }
 
     private static JournalSettings createJournalSettings(ServeOptions options) {

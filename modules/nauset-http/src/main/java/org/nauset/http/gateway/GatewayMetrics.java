@@ -1,11 +1,6 @@
 package org.nauset.http.gateway;
 
-import io.micrometer.core.instrument.Timer;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.gateway.DurableGateway;
@@ -14,16 +9,13 @@ import org.nauset.metrics.MetricRegistry;
 
 /** The metrics of one HTTP gateway. Thread-safe. */
 final class GatewayMetrics {
-    private static final double[] BUCKET_MILLIS = {
-        5, 25, 100, 200, 300, 400, 500, 750, 1000, 1500, 2000, 3000, 5000, 10_000
-    };
-
     private final DurableGateway gateway;
-    private final MetricRegistry registry = new MetricRegistry();
-    private final Map<Integer, Timer> timersByStatusCode = new ConcurrentHashMap<>();
 
     GatewayMetrics(DurableGateway gateway) {
         this.gateway = gateway;
+    }
+
+    void registerMetrics(MetricRegistry registry) {
         for (Phase phase : Phase.values()) {
             registry.addGauge(
                     "gateway_phase",
@@ -52,22 +44,6 @@ final class GatewayMetrics {
                 "gateway_resent_envelopes",
                 "Copies sent after an envelope's first.",
                 () -> readStatistic(GatewayStatistics::resentEnvelopeCount));
-    }
-
-    void recordReply(int statusCode, long durationNanos) {
-        timersByStatusCode
-                .computeIfAbsent(
-                        statusCode,
-                        code -> registry.addHistogram(
-                                "gateway_request_duration",
-                                "From a request for an instruction to its response.",
-                                List.of("code", code.toString()),
-                                BUCKET_MILLIS))
-                .record(durationNanos, TimeUnit.NANOSECONDS);
-    }
-
-    String formatMetrics() {
-        return registry.formatMetrics();
     }
 
     private double readStatistic(ToDoubleFunction<GatewayStatistics> field) {

@@ -12,10 +12,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
@@ -24,16 +22,19 @@ import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.KeyConflictException;
+import org.nauset.http.server.HttpRefusalException;
+import org.nauset.http.server.HttpReply;
+import org.nauset.http.server.HttpService;
+import org.nauset.http.server.QueryParameters;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.IsoTimes;
 
 /** {@code /v1/instructions/{idempotency_key}}. Thread-safe; a request blocks its thread. */
-final class InstructionResource {
+final class InstructionResource implements HttpService.Resource {
     static final String PATH_PREFIX = "/v1/instructions/";
     static final List<String> METHODS = List.of("PUT", "GET", "DELETE");
 
     private static final int DEFAULT_WAIT_SECONDS = 5;
-    private static final int MAX_WAIT_SECONDS = 60;
     private static final int JOURNAL_TIMEOUT_SECONDS = 10;
     /** A body above the current limit may be that of a known key, so a few of them are kept for the lookup. */
     private static final int MAX_OVERSIZED_BODY_COUNT = 64;
@@ -47,20 +48,17 @@ final class InstructionResource {
             @JsonRawValue @Nullable String receipt) {}
 
     private final DurableGateway gateway;
-    private final BearerToken token;
     private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
 
-    InstructionResource(DurableGateway gateway, BearerToken token) {
+    InstructionResource(DurableGateway gateway) {
         this.gateway = gateway;
-        this.token = token;
     }
 
-    HttpReply answerRequest(Request request) throws InterruptedException {
+    @Override
+    public HttpReply answerRequest(Request request) throws HttpRefusalException, InterruptedException {
         RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits);
         try (body) {
             return executeRequest(request, body);
-        } catch (HttpRefusalException refusal) {
-            return refusal.createReply();
         } catch (ExecutionException exception) {
             return createFailureReply(Objects.requireNonNull(exception.getCause()), body.isOversized());
         } catch (TimeoutException exception) {
@@ -73,28 +71,19 @@ final class InstructionResource {
 
     private HttpReply executeRequest(Request request, RequestBody body)
             throws HttpRefusalException, ExecutionException, TimeoutException, InterruptedException {
-        if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
-            throw new HttpRefusalException(
-                    HttpStatus.UNAUTHORIZED_401,
-                    "expected the header Authorization: Bearer, with the content of the token file in the state directory");
-        }
         Bytes payload = body.readPayload();
         String method = request.getMethod();
         String key = decodeKey(request);
-        Fields parameters = readParameters(
+        QueryParameters parameters = new QueryParameters(
                 request, method.equals("PUT") ? List.of("wait_seconds", "deadline") : List.of("wait_seconds"));
-        int waitSeconds =
-                parseWaitSeconds(parameters.getValue("wait_seconds"), method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
+        int waitSeconds = parameters.parseWaitSeconds(method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
             case "PUT" -> gateway.submit(key, payload, parseDeadline(parameters.getValue("deadline")));
-            case "GET" -> gateway.find(key);
             case "DELETE" -> gateway.cancel(key);
-            default ->
-                throw new HttpRefusalException(
-                        HttpStatus.METHOD_NOT_ALLOWED_405, "method=" + method + "; expected one of " + METHODS);
+            default -> gateway.find(key);
         };
         DurableSubmission submission = reply.get(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        Outcome outcome = waitForOutcome(submission, GatewayServer.isCrowded(request) ? 0 : waitSeconds);
+        Outcome outcome = waitForOutcome(submission, waitSeconds);
         return HttpReply.createJson(
                 outcome == null ? HttpStatus.ACCEPTED_202 : HttpStatus.OK_200,
                 new InstructionBody(
@@ -130,31 +119,6 @@ final class InstructionResource {
             throw new HttpRefusalException(
                     HttpStatus.BAD_REQUEST_400, "the idempotency key is invalid: " + exception.getMessage());
         }
-    }
-
-    private static Fields readParameters(Request request, List<String> expectedNames) throws HttpRefusalException {
-        Fields parameters = Request.extractQueryParameters(request);
-        for (Fields.Field parameter : parameters) {
-            if (!expectedNames.contains(parameter.getName()) || parameter.hasMultipleValues()) {
-                throw new HttpRefusalException(
-                        HttpStatus.BAD_REQUEST_400,
-                        "the query parameter " + parameter.getName() + " is unknown or repeated; expected "
-                                + expectedNames);
-            }
-        }
-        return parameters;
-    }
-
-    private static int parseWaitSeconds(@Nullable String text, int defaultSeconds) throws HttpRefusalException {
-        if (text == null) {
-            return defaultSeconds;
-        }
-        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) > MAX_WAIT_SECONDS) {
-            throw new HttpRefusalException(
-                    HttpStatus.BAD_REQUEST_400,
-                    "wait_seconds=" + text + "; expected an integer from 0 to " + MAX_WAIT_SECONDS);
-        }
-        return Integer.parseInt(text);
     }
 
     private static @Nullable Instant parseDeadline(@Nullable String text) throws HttpRefusalException {

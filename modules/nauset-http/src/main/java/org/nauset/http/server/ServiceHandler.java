@@ -1,13 +1,16 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import com.google.common.io.Resources;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -17,26 +20,28 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.Callback;
-import org.nauset.gateway.DurableGateway;
-import org.nauset.gateway.DurableStatus;
-import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.metrics.MetricRegistry;
 
-/** Routes requests, and writes their replies. docs/http-gateway.md and openapi.json describe the paths. */
-public final class GatewayHandler extends Handler.Abstract {
+/** Routes and authenticates a service's requests, answers its monitoring paths, and writes the replies. */
+public final class ServiceHandler extends Handler.Abstract {
     private static final String TEXT_TYPE = "text/plain; charset=utf-8";
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    private static final double[] BUCKET_MILLIS = {
+        5, 25, 100, 200, 300, 400, 500, 750, 1000, 1500, 2000, 3000, 5000, 10_000
+    };
 
-    private final DurableGateway gateway;
-    private final InstructionResource instructions;
-    private final GatewayMetrics metrics;
+    private final HttpService service;
+    private final BearerToken token;
+    private final MetricRegistry registry = new MetricRegistry();
+    private final Map<Integer, Timer> timersByStatusCode = new ConcurrentHashMap<>();
     private final String openApiText;
 
-    public GatewayHandler(DurableGateway gateway, BearerToken token) throws IOException {
-        this.gateway = gateway;
-        instructions = new InstructionResource(gateway, token);
-        metrics = new GatewayMetrics(gateway);
+    public ServiceHandler(HttpService service, BearerToken token) throws IOException {
+        this.service = service;
+        this.token = token;
+        service.registerMetrics(registry);
         openApiText =
-                Resources.toString(Resources.getResource(GatewayHandler.class, "openapi.json"), StandardCharsets.UTF_8);
+                Resources.toString(Resources.getResource(service.getClass(), "openapi.json"), StandardCharsets.UTF_8);
     }
 
     /** Answers a request that the HTTP parser has rejected, or whose handler has thrown. */
@@ -55,17 +60,16 @@ public final class GatewayHandler extends Handler.Abstract {
     public boolean handle(Request request, Response response, Callback callback) throws InterruptedException {
         long startNanos = System.nanoTime();
         String path = request.getHttpURI().getPath();
-        boolean isInstruction = path.startsWith(InstructionResource.PATH_PREFIX);
-        List<String> methods = isInstruction ? InstructionResource.METHODS : List.of("GET", "HEAD");
+        HttpService.Route route = service.findRoute(path);
+        List<String> methods = route == null ? List.of("GET", "HEAD") : route.methods();
         HttpReply reply;
-        if (isInstruction) {
-            reply = instructions.answerRequest(request);
-            metrics.recordReply(reply.statusCode(), System.nanoTime() - startNanos);
+        if (route != null) {
+            reply = answerServiceRequest(route, request);
+            recordReply(reply.statusCode(), System.nanoTime() - startNanos);
         } else {
             reply = answerMonitoringRequest(path);
             if (reply.statusCode() != HttpStatus.NOT_FOUND_404 && !methods.contains(request.getMethod())) {
-                reply = HttpReply.createError(
-                        HttpStatus.METHOD_NOT_ALLOWED_405, "method=" + request.getMethod() + "; expected GET");
+                reply = createMethodError(request, methods);
             }
         }
         if (reply.statusCode() == HttpStatus.METHOD_NOT_ALLOWED_405) {
@@ -94,26 +98,57 @@ public final class GatewayHandler extends Handler.Abstract {
         callback.succeeded();
     }
 
+    private HttpReply answerServiceRequest(HttpService.Route route, Request request) throws InterruptedException {
+        if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
+            return HttpReply.createError(
+                    HttpStatus.UNAUTHORIZED_401,
+                    "expected the header Authorization: Bearer, with the content of the token file in the state directory");
+        }
+        if (!route.methods().contains(request.getMethod())) {
+            return createMethodError(request, route.methods());
+        }
+        try {
+            return route.resource().answerRequest(request);
+        } catch (HttpRefusalException refusal) {
+            return refusal.createReply();
+        }
+    }
+
     private HttpReply answerMonitoringRequest(String path) {
-        DurableStatus status = gateway.getStatus();
+        HttpService.Health health = service.getHealth();
         return switch (path) {
-            case "/livez" -> createProbeReply(status.phase() != Phase.CLOSED, status);
-            case "/readyz" -> createProbeReply(status.phase() == Phase.ACTIVE, status);
-            case "/metrics" -> HttpReply.createText(HttpStatus.OK_200, METRICS_TYPE, metrics.formatMetrics());
+            case "/livez" -> createProbeReply(health.isLive(), health.detail());
+            case "/readyz" -> createProbeReply(health.isReady(), health.detail());
+            case "/metrics" -> HttpReply.createText(HttpStatus.OK_200, METRICS_TYPE, registry.formatMetrics());
             case "/openapi.json" -> HttpReply.createText(HttpStatus.OK_200, "application/json", openApiText);
             default ->
                 HttpReply.createError(
                         HttpStatus.NOT_FOUND_404,
-                        "path=" + path
-                                + "; expected /v1/instructions/{idempotency_key}, /livez, /readyz, /metrics or /openapi.json");
+                        "path=" + path + "; expected " + String.join(", ", service.listPathTemplates())
+                                + ", /livez, /readyz, /metrics or /openapi.json");
         };
     }
 
-    private static HttpReply createProbeReply(boolean isHealthy, DurableStatus status) {
+    private void recordReply(int statusCode, long durationNanos) {
+        timersByStatusCode
+                .computeIfAbsent(
+                        statusCode,
+                        code -> registry.addHistogram(
+                                service.getName() + "_request_duration",
+                                "From a request that needs the token to its response.",
+                                List.of("code", code.toString()),
+                                BUCKET_MILLIS))
+                .record(durationNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private static HttpReply createMethodError(Request request, List<String> methods) {
+        return HttpReply.createError(
+                HttpStatus.METHOD_NOT_ALLOWED_405, "method=" + request.getMethod() + "; expected one of " + methods);
+    }
+
+    private static HttpReply createProbeReply(boolean isHealthy, String detail) {
         return HttpReply.createText(
-                isHealthy ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503,
-                TEXT_TYPE,
-                status.phase().name().toLowerCase(Locale.ROOT) + ": " + status.detail() + "\n");
+                isHealthy ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503, TEXT_TYPE, detail + "\n");
     }
 
     private static void sendReply(HttpReply reply, Response response, Callback callback) {

@@ -1,4 +1,4 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;

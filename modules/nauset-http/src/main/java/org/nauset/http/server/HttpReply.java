@@ -1,4 +1,4 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import java.nio.charset.StandardCharsets;
 import org.eclipse.jetty.http.HttpStatus;
@@ -7,10 +7,10 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.JsonDocuments;
 
 /** The status and body of one response. */
-record HttpReply(int statusCode, String contentType, Bytes body) {
+public record HttpReply(int statusCode, String contentType, Bytes body) {
     record ErrorBody(String error, String message) {}
 
-    static HttpReply createJson(int statusCode, Object document) {
+    public static HttpReply createJson(int statusCode, Object document) {
         return new HttpReply(
                 statusCode,
                 "application/json",
@@ -24,7 +24,7 @@ record HttpReply(int statusCode, String contentType, Bytes body) {
         return new HttpReply(statusCode, contentType, Bytes.wrap(text.getBytes(StandardCharsets.UTF_8)));
     }
 
-    static HttpReply createError(int statusCode, String message) {
+    public static HttpReply createError(int statusCode, String message) {
         String error = switch (statusCode) {
             case HttpStatus.UNAUTHORIZED_401 -> "unauthorized";
             case HttpStatus.NOT_FOUND_404 -> "not_found";

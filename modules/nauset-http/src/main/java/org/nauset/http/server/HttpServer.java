@@ -1,9 +1,11 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
@@ -23,7 +25,7 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 
 /** The HTTP/1.1 listener. Each request runs on a virtual thread. */
-public final class GatewayServer implements AutoCloseable {
+public final class HttpServer implements AutoCloseable {
     /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
     public static final int MAX_CONNECTION_COUNT = 16_384;
     /** Above the longest wait of a request. */
@@ -32,17 +34,20 @@ public final class GatewayServer implements AutoCloseable {
     /** Connections that never send a request must not exclude other callers and the probes. */
     private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final String CROWDED_ATTRIBUTE = "nauset.is_crowded";
 
     private final Server server;
     private final ServerConnector connector;
+    private final @Nullable ServerCertificate certificate;
     private final String url;
     /** Above this count, a response closes its connection, so that idle ones cannot keep new callers waiting. */
     private final int maxPersistentCount;
 
     /** Binds address. Connections wait until {@link #startServing}. */
-    public GatewayServer(NetworkAddress address, @Nullable ServerCertificate certificate, int maxConnectionCount)
+    public HttpServer(NetworkAddress address, @Nullable ServerCertificate certificate, int maxConnectionCount)
             throws IOException {
+        this.certificate = certificate;
         maxPersistentCount = maxConnectionCount * 3 / 4;
         InetSocketAddress resolved = address.resolveAddress();
         if (resolved.isUnresolved()) {
@@ -64,7 +69,7 @@ public final class GatewayServer implements AutoCloseable {
         // Each connection would otherwise keep a header cache of about 100 KB.
         http.setHeaderCacheSize(0);
         NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(maxConnectionCount, server);
-        connector = new GatewayConnector(
+        connector = new LimitedConnector(
                 server,
                 certificate == null ? null : certificate.getTlsFactory(),
                 new HttpConnectionFactory(http),
@@ -112,8 +117,17 @@ public final class GatewayServer implements AutoCloseable {
                 return super.handle(request, response, callback);
             }
         });
-        server.setErrorHandler(GatewayHandler::handleProtocolError);
+        server.setErrorHandler(ServiceHandler::handleProtocolError);
         server.start();
+    }
+
+    /** Follows the certificate's files until termination completes, and throws its failure or the certificate's expiry. */
+    public void waitForTermination(Future<?> termination) throws Exception {
+        while (certificate != null && !termination.isDone()) {
+            certificate.reloadFiles(Instant.now());
+            Thread.sleep(CERTIFICATE_RELOAD_INTERVAL);
+        }
+        termination.get();
     }
 
     /** Whether the request must not wait, because waiting ones, which their callers may have abandoned, fill the connections. */

@@ -1,4 +1,4 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -37,19 +37,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.protocol.file.NetworkAddress;
 
-class GatewayServerTest {
+class HttpServerTest {
     private static final int MAX_CONNECTION_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final List<Socket> sockets = new ArrayList<>();
     private final CountDownLatch resumeSignal = new CountDownLatch(1);
     private final AtomicInteger lateUseCount = new AtomicInteger();
-    private GatewayServer server;
+    private HttpServer server;
     private ServerConnector connector;
 
     @BeforeEach
     void startServer() throws Exception {
-        server = new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), null, MAX_CONNECTION_COUNT);
+        server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, MAX_CONNECTION_COUNT);
         Handler handler = new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) {
@@ -63,7 +63,7 @@ class GatewayServerTest {
                         return super.getWrapped();
                     }
                 };
-                GatewayHandler.completeRequest(
+                ServiceHandler.completeRequest(
                         HttpReply.createText(200, "application/json", "{}\n"),
                         watched,
                         response,

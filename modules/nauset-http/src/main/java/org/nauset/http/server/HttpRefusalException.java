@@ -1,12 +1,12 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 /** Ends a request with an error response. */
-final class HttpRefusalException extends Exception {
+public final class HttpRefusalException extends Exception {
     private static final long serialVersionUID = 1L;
 
     private final int statusCode;
 
-    HttpRefusalException(int statusCode, String message) {
+    public HttpRefusalException(int statusCode, String message) {
         super(message, null, false, false);
         this.statusCode = statusCode;
     }

@@ -1,4 +1,4 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,4 +1,4 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
@@ -17,12 +17,12 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the idle timeout and the connection limit so that they also hold while the server's threads are seconds behind. */
-final class GatewayConnector extends ServerConnector {
+final class LimitedConnector extends ServerConnector {
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(10);
 
     private final NetworkConnectionLimit connectionLimit;
 
-    GatewayConnector(
+    LimitedConnector(
             Server server,
             SslContextFactory.@Nullable Server tlsFactory,
             ConnectionFactory httpFactory,

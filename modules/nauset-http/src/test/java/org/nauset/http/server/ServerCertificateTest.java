@@ -1,4 +1,4 @@
-package org.nauset.http.gateway;
+package org.nauset.http.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,7 +39,7 @@ class ServerCertificateTest {
     @Test
     void servesARenewedCertificateOnceBothFilesAreReplaced() throws Exception {
         ServerCertificate certificate = loadCertificate(VALID_TIME);
-        try (GatewayServer server = new GatewayServer(NetworkAddress.parse("127.0.0.1:0"), certificate, 64)) {
+        try (HttpServer server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), certificate, 64)) {
             server.startServing(new DefaultHandler());
             Certificate first = fetchCertificate(server);
             Files.delete(directory.resolve("chain.pem"));
@@ -77,7 +77,7 @@ class ServerCertificateTest {
         Files.copy(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.REPLACE_EXISTING);
     }
 
-    private static Certificate fetchCertificate(GatewayServer server) throws Exception {
+    private static Certificate fetchCertificate(HttpServer server) throws Exception {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         try (SSLSocket socket = (SSLSocket) context.getSocketFactory()

@@ -1,0 +1,53 @@
+package org.nauset.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nauset.admin.UsageException;
+import org.nauset.http.server.HttpServer;
+import org.nauset.http.server.ServerCertificate;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** The address and certificate of an HTTP service, as a picocli mixin. */
+public final class ListenOptions {
+    static final class TlsFiles {
+        @Option(
+                names = "--tls-certificate",
+                required = true,
+                paramLabel = "FILE",
+                description = "The PEM certificate chain.")
+        Path certificateFile;
+
+        @Option(
+                names = "--tls-key",
+                required = true,
+                paramLabel = "FILE",
+                description = "Its unencrypted PEM private key.")
+        Path keyFile;
+    }
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Any other than a loopback address needs TLS. Default: 127.0.0.1, port 7080 for a gateway and 7081 for a reader.")
+    @Nullable
+    String listenAddress;
+
+    @ArgGroup(exclusive = false)
+    @Nullable
+    TlsFiles tlsFiles;
+
+    public HttpServer bindServer(int defaultPort) throws IOException {
+        return new HttpServer(
+                UsageException.parseAddressOption(
+                        Objects.requireNonNullElse(listenAddress, "127.0.0.1:" + defaultPort)),
+                tlsFiles == null
+                        ? null
+                        : new ServerCertificate(tlsFiles.certificateFile, tlsFiles.keyFile, Instant.now()),
+                HttpServer.MAX_CONNECTION_COUNT);
+    }
+}

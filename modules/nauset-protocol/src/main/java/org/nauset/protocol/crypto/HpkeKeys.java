@@ -7,6 +7,7 @@ import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
 import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
 import org.bouncycastle.crypto.params.HKDFParameters;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.Pack;
@@ -31,11 +32,16 @@ public final class HpkeKeys {
 
     /** Returns the seed of one of many independent key pairs. It reveals nothing about the others. */
     public static byte[] deriveSeed(byte[] rootSeed, int keyIndex) {
+        return deriveBytes(rootSeed, new byte[0], Pack.intToBigEndian(keyIndex), SEED_SIZE_BYTES);
+    }
+
+    /** HKDF-SHA-256 (RFC 5869). */
+    public static byte[] deriveBytes(byte[] secret, byte[] salt, byte[] info, int sizeBytes) {
         HKDFBytesGenerator generator = new HKDFBytesGenerator(new SHA256Digest());
-        generator.init(new HKDFParameters(rootSeed, null, Pack.intToBigEndian(keyIndex)));
-        byte[] seed = new byte[SEED_SIZE_BYTES];
-        generator.generateBytes(seed, 0, seed.length);
-        return seed;
+        generator.init(new HKDFParameters(secret, salt, info));
+        byte[] output = new byte[sizeBytes];
+        generator.generateBytes(output, 0, sizeBytes);
+        return output;
     }
 
     public static byte[] derivePublicKey(byte[] seed) {
@@ -56,6 +62,22 @@ public final class HpkeKeys {
             byte[][] output = scheme.seal(
                     scheme.deserializePublicKey(publicKey), context, NO_ASSOCIATED_DATA, plaintext, null, null, null);
             return Optional.of(Arrays.concatenate(output[1], output[0]));
+        } catch (InvalidCipherTextException | IllegalStateException e) {
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * Like {@link #encryptMessage}, but deterministic: the ephemeral key pair is {@code DeriveKeyPair(ephemeralSeed)}. That
+     * seed must be secret, and must never encrypt another plaintext.
+     */
+    public static Optional<byte[]> encryptWithEphemeralSeed(
+            byte[] publicKey, byte[] context, byte[] associatedData, byte[] plaintext, byte[] ephemeralSeed) {
+        HPKE scheme = createScheme();
+        try {
+            HPKEContextWithEncapsulation sender = scheme.setupBaseS(
+                    scheme.deserializePublicKey(publicKey), context, scheme.deriveKeyPair(ephemeralSeed));
+            return Optional.of(Arrays.concatenate(sender.getEncapsulation(), sender.seal(associatedData, plaintext)));
         } catch (InvalidCipherTextException | IllegalStateException e) {
             return Optional.empty();
         }

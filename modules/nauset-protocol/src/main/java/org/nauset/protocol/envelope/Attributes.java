@@ -141,6 +141,12 @@ public final class Attributes {
                                 .toBytes());
     }
 
+    /** The encoded items of the recipients and the encryption, which a sealed payload binds. */
+    public Bytes getAddressingItems() {
+        int offset = findOffset(AttributeType.RECIPIENTS.getCode());
+        return encoded.slice(offset, findOffset(AttributeType.ENCRYPTION.getCode() + 1) - offset);
+    }
+
     public @Nullable SessionStart getSessionStart() {
         return hasItem(AttributeType.SESSION_START)
                 ? ByteReader.decode(getValue(AttributeType.SESSION_START), SessionStart::read)

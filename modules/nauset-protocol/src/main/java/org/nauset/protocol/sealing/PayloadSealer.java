@@ -1,0 +1,123 @@
+package org.nauset.protocol.sealing;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Attributes;
+
+/**
+ * Seals one gateway's payloads. It reuses a key block per recipient set, so that most payloads cost no public-key operation
+ * and no lock. Content keys stay in memory only. Thread-safe.
+ */
+public final class PayloadSealer {
+    /** Bounds what one disclosure, or one memory dump, reveals. */
+    static final long KEY_BLOCK_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(1);
+
+    /** Two of this many pseudorandom 96-bit nonces are equal with a probability below 2^-48. */
+    static final long MAX_PAYLOADS_PER_KEY_BLOCK = 1 << 24;
+
+    private static final int MAX_KEY_BLOCK_COUNT = 4096;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private record SenderKey(
+            Bytes keyBlock, ContentKey contentKey, Bytes nonceSecret, long createdNanos, AtomicLong payloadCount) {
+        /** With the plaintext as an input, even a restored snapshot of the process repeats no nonce for another plaintext. */
+        Bytes deriveNonce(long payloadIndex, Bytes plaintext) {
+            Bytes prefix = new ByteWriter(nonceSecret.getLength() + Long.BYTES)
+                    .writeFixedBytes(nonceSecret)
+                    .writeLong(payloadIndex)
+                    .toBytes();
+            return Digest.computeSha256(prefix, plaintext).toBytes().slice(0, ContentKey.NONCE_BYTES);
+        }
+    }
+
+    private final Digest clusterId;
+    private final Digest gatewayId;
+    private final int memberIndex;
+    private final LongSupplier nanoClock;
+    private final long maxPayloadsPerKeyBlock;
+    private final Cache<Attributes, SenderKey> senderKeys = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_KEY_BLOCK_COUNT)
+            .build();
+
+    /** @param memberIndex the gateway's member, which is a party to all its payloads */
+    public PayloadSealer(Digest clusterId, Digest gatewayId, int memberIndex) {
+        this(clusterId, gatewayId, memberIndex, System::nanoTime, MAX_PAYLOADS_PER_KEY_BLOCK);
+    }
+
+    PayloadSealer(
+            Digest clusterId, Digest gatewayId, int memberIndex, LongSupplier nanoClock, long maxPayloadsPerKeyBlock) {
+        this.clusterId = clusterId;
+        this.gatewayId = gatewayId;
+        this.memberIndex = memberIndex;
+        this.nanoClock = nanoClock;
+        this.maxPayloadsPerKeyBlock = maxPayloadsPerKeyBlock;
+    }
+
+    /** The size of a sealed payload minus that of its plaintext. */
+    public int computeOverheadBytes(Collection<Integer> recipientIndexes) {
+        return KeyBlock.computeOverheadBytes(
+                SealingContext.listParties(memberIndex, recipientIndexes).size());
+    }
+
+    /**
+     * Seals for each party's newest key, under the lowest version that has them all, so that other members' rotations keep
+     * the key block in use.
+     *
+     * @throws IllegalArgumentException if a party has no key in directory
+     */
+    public SealedPayload sealPayload(KeyDirectory directory, Collection<Integer> recipientIndexes, Bytes plaintext) {
+        if (recipientIndexes.isEmpty()) {
+            throw new IllegalArgumentException("recipientCount=0; a sealed payload needs at least one recipient");
+        }
+        int version = directory.getNewestKeyVersion(memberIndex);
+        for (int recipientIndex : recipientIndexes) {
+            version = Math.max(version, directory.getNewestKeyVersion(recipientIndex));
+        }
+        Attributes attributes = Attributes.NONE.withRecipients(recipientIndexes).withDirectoryVersion(version);
+        SenderKey key = senderKeys.getIfPresent(attributes);
+        long payloadIndex = key == null ? 0 : key.payloadCount().getAndIncrement();
+        if (key == null
+                || payloadIndex >= maxPayloadsPerKeyBlock
+                || nanoClock.getAsLong() - key.createdNanos() >= KEY_BLOCK_LIFETIME_NANOS) {
+            // Concurrent callers may each create one. All are valid, and the last stays in use.
+            key = createSenderKey(directory, attributes);
+            payloadIndex = key.payloadCount().getAndIncrement();
+            senderKeys.put(attributes, key);
+        }
+        Bytes nonce = key.deriveNonce(payloadIndex, plaintext);
+        return new SealedPayload(attributes, key.contentKey().encryptPayload(key.keyBlock(), nonce, plaintext));
+    }
+
+    private SenderKey createSenderKey(KeyDirectory directory, Attributes attributes) {
+        SealingContext context = SealingContext.create(clusterId, gatewayId, memberIndex, attributes);
+        List<Bytes> partyKeys = context.findPartyKeys(directory);
+        byte[] seed = generateSecret();
+        KeyBlock keyBlock = partyKeys == null ? null : KeyBlock.create(context, partyKeys, seed);
+        if (keyBlock == null) {
+            throw new IllegalArgumentException("a member of partyIndexes=" + context.partyIndexes()
+                    + " has no valid key in directoryVersion=" + directory.getVersion());
+        }
+        return new SenderKey(
+                keyBlock.slots(),
+                keyBlock.deriveContentKey(seed),
+                Bytes.wrap(generateSecret()),
+                nanoClock.getAsLong(),
+                new AtomicLong());
+    }
+
+    private static byte[] generateSecret() {
+        byte[] secret = new byte[KeyBlock.SEED_BYTES];
+        RANDOM.nextBytes(secret);
+        return secret;
+    }
+}

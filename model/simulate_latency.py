@@ -20,7 +20,8 @@ from pathlib import Path
 
 from ordering import get_quorum_size
 
-PROFILES_FILE = Path(__file__).parents[1] / "modules/nauset-simulator/src/main/resources/org/nauset/simulator/scenario/wan-profiles.json"
+RESOURCE_DIRECTORY = Path(__file__).parents[1] / "modules/nauset-simulator/src/main/resources"
+PROFILES_FILE = RESOURCE_DIRECTORY / "org/nauset/simulator/scenario/wan-profiles.json"
 INFINITY = float("inf")
 WARMUP_MS = 2_000.0
 DRAIN_MS = 6_000.0

@@ -1,6 +1,7 @@
 package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.store.TestDatabases;
@@ -82,6 +84,30 @@ class UpgradeTest extends GatewayFixture {
                     .getVerifier()
                     .verifyReceipt(waitForResult(submission.outcome()).receipt()));
             assertRefused(gateway.find("k5"), ErrorCode.NOT_FOUND);
+            gateway.close();
+        }
+        assertOrderedOnce(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfAPendingKeyWithAFlippedBitIsRefused(boolean isPendingRowFinal) throws Exception {
+        databases.executeSql("a", "UPDATE nauset_pending SET idempotency_key = 'j2' WHERE idempotency_key = 'k2'");
+        if (isPendingRowFinal) {
+            try (Gateway earlier = cluster.openGateway(0)) {
+                FakeCluster.waitForOutcome(earlier.submit(35, createPayload(2)));
+            }
+        }
+        cluster.activateSessionVersion();
+
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            DurableGateway gateway = openUpgradedGateway();
+            waitForPhase(gateway, Phase.ACTIVE);
+            assertThatThrownBy(() -> waitForResult(gateway.submit("k2", createPayload(2))))
+                    .cause()
+                    .isInstanceOf(AmbiguousKeyException.class)
+                    .hasMessageContaining("pending under idempotency_key=j2");
+            assertThat(waitForOutcome(gateway.find("j2")).status()).isEqualTo(Outcome.Status.FINAL);
             gateway.close();
         }
         assertOrderedOnce(3);

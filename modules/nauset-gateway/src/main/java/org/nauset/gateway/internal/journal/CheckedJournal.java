@@ -99,7 +99,7 @@ final class CheckedJournal implements HeldJournal {
     @Override
     public void commitChanges(JournalState nextState) throws JournalException {
         pendingRows.writeChanges();
-        earlierEntries.writeChanges(nextState);
+        earlierEntries.writeChanges();
         Bytes header = new JournalHeader(
                         nextState, pendingRows.getTotals(), outcomes.getTotals(), openSequences.getTotals(), migration)
                 .toBytes();

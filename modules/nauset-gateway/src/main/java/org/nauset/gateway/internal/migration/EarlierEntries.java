@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.EarlierRecords;
 import org.nauset.gateway.internal.port.JournalException;
-import org.nauset.gateway.internal.port.JournalState;
 import org.nauset.gateway.internal.store.CachedTable;
 import org.nauset.gateway.internal.store.OutcomeTable;
 import org.nauset.gateway.internal.store.StoredRow;
@@ -31,6 +30,7 @@ public final class EarlierEntries implements EarlierRecords {
     private final MigrationState state;
     private final CachedTable openSequences;
     private final Orphans orphans;
+    private final UnconfirmedKeys unconfirmedKeys;
     private final UnattributedEntries unattributedEntries;
     private final @Nullable OldOutcomes oldOutcomes;
 
@@ -47,6 +47,7 @@ public final class EarlierEntries implements EarlierRecords {
         this.openSequences = openSequences;
         this.oldOutcomes = oldOutcomes;
         orphans = new Orphans(outcomes, state, gatewayId);
+        unconfirmedKeys = new UnconfirmedKeys(outcomes, state);
         unattributedEntries = new UnattributedEntries(state, history);
     }
 
@@ -69,20 +70,37 @@ public final class EarlierEntries implements EarlierRecords {
         List<Digest> tagDigests = updateOpenTags(leaf);
         StoredRow bindingRow = openSequences.removeRow(RowKeys.computeBindingKey(leaf.sequence()));
         KeyBinding binding = bindingRow == null ? null : ByteReader.decode(bindingRow.content(), KeyBinding::read);
+        long decidedMillis = Math.max(nowMillis, blockMillis);
         boolean isForeign = true;
         if (binding != null && binding.matchesReceipt(receipt, tagDigests, gatewayId)) {
             isForeign = false;
-            orphans.addBoundReceipt(receipt, binding, Math.max(nowMillis, blockMillis));
+            orphans.addBoundReceipt(receipt, binding, decidedMillis);
         } else if (binding == null && Tags.isUntaggedCancellation(leaf)) {
             isForeign = !state.isInOwnFence(leaf.sequence());
         } else {
-            orphans.addReceipt(receipt, tagDigests, Math.max(nowMillis, blockMillis));
+            orphans.addReceipt(receipt, tagDigests, decidedMillis);
+            if (binding != null && binding.matchesSimilarKey(receipt, tagDigests, gatewayId)) {
+                orphans.addUnknownOutcome(receipt, binding, decidedMillis);
+            }
+        }
+        if (binding != null && (isForeign || tagDigests.isEmpty())) {
+            unconfirmedKeys.addKey(binding, decidedMillis);
         }
         boolean isUnattributed = unattributedEntries.recordReceipt(receipt, isForeign, !tagDigests.isEmpty());
         state.hasUnattributedEntry |= isUnattributed;
         return isUnattributed
                 ? OptionalLong.of(Math.max(blockMillis, Math.min(nowMillis, blockMillis + MAX_OUTAGE.toMillis())))
                 : OptionalLong.empty();
+    }
+
+    @Override
+    public void closeSequences(long nowMillis) {
+        for (StoredRow row : openSequences.listRows()) {
+            openSequences.removeRow(row.key());
+            if (row.key().equals(RowKeys.computeBindingKey(row.sortValue()))) {
+                unconfirmedKeys.addKey(ByteReader.decode(row.content(), KeyBinding::read), nowMillis);
+            }
+        }
     }
 
     @Override
@@ -102,6 +120,7 @@ public final class EarlierEntries implements EarlierRecords {
                         matches.put(key, match);
                     }
                 });
+        unconfirmedKeys.findMatches(queries).forEach(matches::putIfAbsent);
         return matches;
     }
 
@@ -122,13 +141,10 @@ public final class EarlierEntries implements EarlierRecords {
     }
 
     /** Must precede each commit. */
-    public void writeChanges(JournalState journalState) throws JournalException {
-        if (journalState.sessionNumber() > 0) {
-            // No entry of an earlier format follows a session's start.
-            openSequences.listRows().forEach(row -> openSequences.removeRow(row.key()));
-        }
+    public void writeChanges() throws JournalException {
         openSequences.writeChanges();
         orphans.writeChanges();
+        unconfirmedKeys.writeChanges();
     }
 
     MigrationState getState() {

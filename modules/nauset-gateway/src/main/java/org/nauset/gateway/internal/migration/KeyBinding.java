@@ -49,12 +49,23 @@ record KeyBinding(
      * @param tagDigests those of the tags that the journal lacked, and that named this number before the entry
      */
     boolean matchesReceipt(Receipt receipt, List<Digest> tagDigests, Digest gatewayId) {
+        return matchesKey(key, receipt, tagDigests, gatewayId);
+    }
+
+    /** Whether a tag shows that the entry would match if one bit of the key were flipped. */
+    boolean matchesSimilarKey(Receipt receipt, List<Digest> tagDigests, Digest gatewayId) {
+        return UnconfirmedKeys.listSimilarKeys(key).stream()
+                .anyMatch(similarKey -> matchesKey(similarKey, receipt, tagDigests, gatewayId));
+    }
+
+    private boolean matchesKey(String candidateKey, Receipt receipt, List<Digest> tagDigests, Digest gatewayId) {
         // No instance signed a key's entry before its tag was final.
-        if ((openTagOffset > 0 || !tagDigests.isEmpty())
-                && Tags.KEY_KINDS.stream()
-                        .noneMatch(kind -> tagDigests.contains(Tags.computeTagDigest(kind, gatewayId, key)))) {
-            return false;
-        }
+        return matchesEntry(candidateKey, receipt, gatewayId)
+                && ((openTagOffset == 0 && tagDigests.isEmpty())
+                        || tagDigests.stream().anyMatch(digest -> Tags.namesKey(digest, gatewayId, candidateKey)));
+    }
+
+    private boolean matchesEntry(String candidateKey, Receipt receipt, Digest gatewayId) {
         EntryLeaf leaf = receipt.leaf();
         if (leaf.isExpiry()) {
             return deadline != null && receipt.checkpoint().header().timestampMillis() > deadline.toEpochMilli();
@@ -65,6 +76,7 @@ record KeyBinding(
         // The tag counts also if the journal has lost the request.
         return Tags.isUntaggedCancellation(leaf)
                 ? isCancelledWithoutTag
-                : leaf.payloadDigest().equals(Tags.computeTagDigest(Tags.Kind.CANCELLATION, gatewayId, key));
+                : Tags.findKind(leaf) == Tags.Kind.CANCELLATION
+                        && Tags.namesKey(leaf.payloadDigest(), gatewayId, candidateKey);
     }
 }

@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.migration;
 
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -124,7 +125,10 @@ public final class OldJournal {
         Digest payloadDigest = EntryLeaf.computePayloadDigest(payload);
         if (!checkIntegrity(
                 payloadDigest.toBytes().equals(getBytes(row, "payload_digest")),
-                "the payload with sequence=" + sequence + " has another digest")) {
+                "the payload with sequence=" + sequence + " has another digest")
+                || !checkIntegrity(
+                        row.containsKey("idempotency_key") && StandardCharsets.US_ASCII.newEncoder().canEncode(key),
+                        "the key with sequence=" + sequence + " is not ASCII")) {
             return;
         }
         Instant deadline = StoredValues.decodeDeadline(getNumber(row, "deadline_millis"));

@@ -43,6 +43,11 @@ final class Orphans {
         addRow(RowKeys.computeBoundOutcomeKey(binding.key()), receipt, binding, decidedMillis);
     }
 
+    /** The receipt is that of the binding or of a similar key, so the binding's outcome is unknown. */
+    void addUnknownOutcome(Receipt receipt, KeyBinding binding, long decidedMillis) {
+        addRow(RowKeys.computeBoundOutcomeKey(binding.key()), receipt, null, decidedMillis);
+    }
+
     /** @param tagDigests those of the earlier tags that name the entry's key */
     void addReceipt(Receipt receipt, List<Digest> tagDigests, long decidedMillis) {
         EntryLeaf leaf = receipt.leaf();
@@ -119,7 +124,10 @@ final class Orphans {
                     && !Tags.isReference(query.key(), payload)) {
                 ambiguity = new Ambiguous(receipt.leaf().position());
             } else if (newest == null || receipt.leaf().sequence() > newest.sequence()) {
-                newest = createDecided(receipt, reader.readOptional(KeyBinding::read));
+                KeyBinding binding = reader.readOptional(KeyBinding::read);
+                newest = binding == null && row.key().equals(RowKeys.computeBoundOutcomeKey(query.key()))
+                        ? new Decided(receipt.leaf().sequence(), null, null, null, false)
+                        : createDecided(receipt, binding);
             }
         }
         return newest == null ? ambiguity : newest;

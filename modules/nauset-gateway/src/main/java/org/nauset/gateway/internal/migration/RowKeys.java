@@ -34,6 +34,11 @@ final class RowKeys {
         return hashText("payload " + payloadDigest.toHex());
     }
 
+    /** The unconfirmed keys with this payload that match pattern, in which every second character is masked. */
+    static Bytes computeUnconfirmedKeysKey(Digest payloadDigest, String pattern) {
+        return hashText("unconfirmed " + payloadDigest.toHex() + " " + pattern);
+    }
+
     private static Bytes hashText(String text) {
         return Digest.computeSha256(Bytes.EMPTY, Bytes.wrap(text.getBytes(StandardCharsets.UTF_8)))
                 .toBytes()

@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.migration;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.EntryLeaf;
@@ -62,6 +63,12 @@ final class Tags {
     /** What the tag's receipt shows. */
     static Digest computeTagDigest(Kind kind, Digest gatewayId, String subject) {
         return EntryLeaf.computePayloadDigest(createTag(kind, gatewayId, subject));
+    }
+
+    /** Whether tagDigest is that of one of key's tags. */
+    static boolean namesKey(Digest tagDigest, Digest gatewayId, String key) {
+        return Arrays.stream(Kind.values())
+                .anyMatch(kind -> hasKind(tagDigest, kind) && tagDigest.equals(computeTagDigest(kind, gatewayId, key)));
     }
 
     /** Returns null unless the entry is a cancellation with a tag. */

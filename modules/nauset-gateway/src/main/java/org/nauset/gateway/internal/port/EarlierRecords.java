@@ -32,6 +32,9 @@ public interface EarlierRecords {
     /** An equal payload is final at position, and may or may not be the key's. */
     record Ambiguous(long position) implements Match {}
 
+    /** An equal payload was pending under storedKey, which may be the key with a flipped bit. It decides no pending row. */
+    record SimilarKey(String storedKey) implements Match {}
+
     /**
      * Records an instruction or cancellation of an earlier format. Receipts arrive by ascending ordinal, without the pruned
      * ones. It changes no {@link PendingRow}: if the receipt decides one, {@link #findMatches} returns that from now on.
@@ -39,6 +42,9 @@ public interface EarlierRecords {
      * @return if the entry may be any key's outcome, a time by which it was final
      */
     OptionalLong recordReceipt(Receipt receipt, long nowMillis) throws JournalException;
+
+    /** No entry of an earlier format follows, because a session has started or the gateway key is revoked. */
+    void closeSequences(long nowMillis);
 
     /** Returns the matches by key, and omits the keys that have none. The keys of queries are distinct. */
     Map<String, Match> findMatches(List<Query> queries, long nowMillis) throws JournalException;

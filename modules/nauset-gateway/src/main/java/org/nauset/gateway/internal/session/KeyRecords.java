@@ -132,7 +132,7 @@ final class KeyRecords {
             resolveSkippedEntries(skippedEntries, start);
             skippedEntries = null;
         }
-        removeEarlierKeys();
+        closeEarlierSequences();
         sessionNumber = start.sessionId().number();
         table.renumberRows(start.firstSequence());
         nextSequence = start.firstSequence() + table.getCount();
@@ -149,7 +149,7 @@ final class KeyRecords {
             recordUnattributedEntries(skippedEntries);
             skippedEntries = null;
         }
-        removeEarlierKeys();
+        closeEarlierSequences();
         revocation = receipt;
         for (PendingKey pending : table.listKeys()) {
             decideRow(pending, receipt);
@@ -263,6 +263,11 @@ final class KeyRecords {
         }
     }
 
+    private void closeEarlierSequences() throws JournalException {
+        removeEarlierKeys();
+        journal.getEarlierRecords().closeSequences(computeDecidedMillis());
+    }
+
     /** Removes the rows that an entry of an earlier format has or may have decided. */
     private void removeEarlierKeys() throws JournalException {
         List<PendingKey> pendingKeys = table.listKeys();
@@ -275,10 +280,9 @@ final class KeyRecords {
             EarlierRecords.Match match = matches.get(pending.row.key());
             if (match instanceof EarlierRecords.Ambiguous) {
                 decideRow(pending, null);
-            } else if (match != null) {
+                pending.failWaiters(REPEAT_MESSAGE);
+            } else if (match instanceof EarlierRecords.Decided) {
                 table.removeKey(pending);
-            }
-            if (match != null) {
                 pending.failWaiters(REPEAT_MESSAGE);
             }
         }

@@ -21,6 +21,7 @@ import org.nauset.gateway.internal.port.EarlierRecords;
 import org.nauset.gateway.internal.port.EarlierRecords.Ambiguous;
 import org.nauset.gateway.internal.port.EarlierRecords.Decided;
 import org.nauset.gateway.internal.port.EarlierRecords.Match;
+import org.nauset.gateway.internal.port.EarlierRecords.SimilarKey;
 import org.nauset.gateway.internal.port.HeldJournal;
 import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.gateway.internal.port.RequestSecret;
@@ -169,6 +170,51 @@ class EarlierEntriesTest {
         recordTag(4, Tags.Kind.KEY, "cancelled");
         Receipt laterPayment = recordInstruction(5, PAYLOAD);
         assertThat(findReceipt("cancelled")).isEqualTo(laterPayment);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyIsRefusedIfAnUnconfirmedPendingKeyWithItsPayloadDiffersInOneBit(boolean isPaid) throws JournalException {
+        addBinding("monday", 1, 0, false);
+        addBinding("mon-ay", 2, 0, false);
+        if (isPaid) {
+            recordInstruction(1, PAYLOAD);
+            journal.commitChanges(journal.getState());
+        }
+        entries.closeSequences(nowMillis);
+        journal.commitChanges(journal.getState());
+
+        for (String key : UnconfirmedKeys.listSimilarKeys("monday")) {
+            assertThat(findMatch(key, PAYLOAD)).as(key).isEqualTo(new SimilarKey("monday"));
+            assertThat(findMatch(key, OTHER_PAYLOAD)).isNull();
+        }
+        assertThat(findMatch("nonday", PAYLOAD)).isNull();
+        assertThat(findMatch("monda", PAYLOAD)).isNull();
+        journal.removeExpiredOutcomes(nowMillis + 1, 10);
+        assertThat(findMatch("londay", PAYLOAD)).isNull();
+    }
+
+    @Test
+    void keyThatItsTagConfirmsRefusesNoOtherKey() throws JournalException {
+        addBinding("monday", 1, 1, false);
+        recordTag(0, Tags.Kind.KEY, "monday");
+        recordInstruction(1, PAYLOAD);
+        entries.closeSequences(nowMillis);
+        assertThat(findMatch("londay", PAYLOAD)).isNull();
+    }
+
+    @Test
+    void pendingKeyIsNotSignedAgainIfTheTagOfItsEntryNamesASimilarKey() throws JournalException {
+        addBinding("londay", 1, 1, false);
+        addBinding("uuesday", 2, 0, false);
+        recordTag(0, Tags.Kind.KEY, "monday");
+        Receipt payment = recordInstruction(1, PAYLOAD);
+        Receipt cancellation = recordCancellation(2, Tags.createTag(Tags.Kind.CANCELLATION, GATEWAY_ID, "tuesday"));
+
+        assertThat(findReceipt("monday")).isEqualTo(payment);
+        assertThat(findReceipt("tuesday")).isEqualTo(cancellation);
+        assertThat(findMatch("londay", PAYLOAD)).isEqualTo(new Decided(1, null, null, null, false));
+        assertThat(findMatch("uuesday", PAYLOAD)).isEqualTo(new Decided(2, null, null, null, false));
     }
 
     @Test

@@ -138,6 +138,7 @@ class OldJournalTest {
                 "DELETE FROM nauset_outcomes WHERE idempotency_key = 'old-paid-1'",
                 "DELETE FROM nauset_pending",
                 "UPDATE nauset_gateway SET next_ordinal = next_sequence - 1",
+                "UPDATE nauset_pending SET idempotency_key = '\uFFFDending-paid-1' WHERE idempotency_key = 'pending-paid-1'",
                 "UPDATE nauset_pending SET payload = substr(payload, 2) WHERE idempotency_key = 'pending-paid-1'",
                 "UPDATE nauset_outcomes SET receipt = substr(receipt, 2) WHERE idempotency_key IS NULL"
             })

@@ -12,6 +12,9 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** The envelopes in own units, from creation until they are in a certified block or can no longer be ordered. */
 public final class OwnEnvelopes {
+    /** After no own unit has been ordered for this many rounds, another validator serves the gateways better. */
+    static final int MAX_UNORDERED_ROUND_COUNT = 256;
+
     /** @param envelopeIndexes for each submitted envelope, the index of the merged one that holds it */
     private record Content(List<Envelope> envelopes, List<Integer> envelopeIndexes) {}
 
@@ -20,6 +23,8 @@ public final class OwnEnvelopes {
     private final NavigableMap<UnitReference, Content> contentByUnit = new TreeMap<>();
     /** How many envelopes at the head of the queue a block has omitted. */
     private int omittedEnvelopeCount;
+    /** The round of the first unit that has fallen below the floor since a block had an own unit, or Long.MAX_VALUE. */
+    private long firstUnorderedRound = Long.MAX_VALUE;
 
     public OwnEnvelopes(EnvelopeQueue queue, AncestorEnvelopes ancestors) {
         this.ancestors = ancestors;
@@ -53,6 +58,7 @@ public final class OwnEnvelopes {
 
     /** Each part of a merged envelope gets the outcome of the whole. */
     public void completeUnit(UnitReference unit, List<EnvelopeOutcome> outcomes) {
+        firstUnorderedRound = Long.MAX_VALUE;
         Content content = contentByUnit.remove(unit);
         if (content != null) {
             queue.completeEnvelopes(
@@ -72,17 +78,23 @@ public final class OwnEnvelopes {
             omittedEnvelopeCount += content.envelopes().size();
             queue.requeueEnvelopes(content.envelopes());
         }
+        firstUnorderedRound = Long.MAX_VALUE;
     }
 
     /**
      * The units of a validator that is always gc_depth rounds late are never ordered, so envelopes that no block can make final
-     * any longer get their outcome here.
+     * any longer get their outcome here. In the end so do all others, whose gateways may be gone.
      */
     public void requeueBelow(long floorRound) {
         while (!contentByUnit.isEmpty() && contentByUnit.firstKey().round() < floorRound) {
+            long round = contentByUnit.firstKey().round();
+            firstUnorderedRound = Math.min(firstUnorderedRound, round);
+            EnvelopeOutcome openOutcome =
+                    round - firstUnorderedRound >= MAX_UNORDERED_ROUND_COUNT ? EnvelopeOutcome.NOT_ORDERED : null;
             List<Envelope> envelopes = contentByUnit.pollFirstEntry().getValue().envelopes();
             List<EnvelopeOutcome> outcomes = envelopes.stream()
                     .map(ancestors::findSettledOutcome)
+                    .map(outcome -> outcome == null ? openOutcome : outcome)
                     .takeWhile(Objects::nonNull)
                     .toList();
             if (outcomes.size() == envelopes.size()) {

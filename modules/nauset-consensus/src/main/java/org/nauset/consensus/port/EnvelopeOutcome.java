@@ -10,6 +10,8 @@ public enum EnvelopeOutcome {
     OUT_OF_ORDER,
     /** A sequence number was sequence_window or more above the lowest one not final. Retryable. */
     BEYOND_WINDOW,
+    /** The own units keep arriving too late for any block. Retryable, at another validator. */
+    NOT_ORDERED,
     NOT_ENROLLED,
     REVOKED,
     BAD_SIGNATURE,

@@ -75,6 +75,9 @@ public record EnvelopeChecks(ClientDirectory clients, Committee committee) {
                                         + " exceeds the number of the member's published keys")
                         : createGapError(ErrorCode.OUT_OF_ORDER, envelope);
             case BEYOND_WINDOW -> createGapError(ErrorCode.BEYOND_WINDOW, envelope);
+            case NOT_ORDERED ->
+                ApiErrors.createError(
+                        ErrorCode.UNAVAILABLE, "the units of this validator arrive too late to be ordered");
             case NOT_ENROLLED -> ApiErrors.createError(ErrorCode.NOT_ENROLLED, subject + " is not enrolled");
             case REVOKED -> ApiErrors.createError(ErrorCode.REVOKED, subject + " is revoked");
             case BAD_SIGNATURE -> BAD_SIGNATURE_ERROR;

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.session.GatewayStateMachine;
 import org.nauset.gateway.internal.session.InstanceContext;

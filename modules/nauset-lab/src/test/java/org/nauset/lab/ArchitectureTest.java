@@ -44,6 +44,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyTheSimulatorUsesTheInternalsOfTheClient() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("org.nauset.client..", "org.nauset.simulator..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.nauset.client..internal..")
+                .check(CLASSES);
+    }
+
+    @Test
     void gatewayStateMachineUsesOnlyItsPorts() {
         noClasses()
                 .that()

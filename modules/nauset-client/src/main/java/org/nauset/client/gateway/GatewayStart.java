@@ -8,8 +8,8 @@ import java.util.Set;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.internal.query.QueryRunner;
-import org.nauset.client.internal.transport.CallbackGuard;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 

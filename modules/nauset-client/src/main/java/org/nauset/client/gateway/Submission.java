@@ -1,7 +1,7 @@
 package org.nauset.client.gateway;
 
 import java.util.concurrent.CompletableFuture;
-import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.client.concurrent.GuardedFuture;
 
 /** An instruction that the gateway has taken. */
 public record Submission(long sequence, CompletableFuture<Outcome> outcome) {

@@ -8,7 +8,7 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.reader.internal.ReaderDriver;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockHeader;

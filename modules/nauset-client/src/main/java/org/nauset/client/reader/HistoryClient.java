@@ -13,9 +13,9 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.query.HistoryCaller;
 import org.nauset.client.internal.transport.ValidatorConnection;
-import org.nauset.client.reader.internal.BlockTimes;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.BlockTimes;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
@@ -55,6 +55,11 @@ public final class HistoryClient implements AutoCloseable {
      */
     public long findEndPosition() {
         return caller.findEnd().position();
+    }
+
+    /** Like {@link #findEndPosition()}, but also returns, even without a quorum, once a verified checkpoint reaches sufficientPosition. */
+    public long findEndPosition(long sufficientPosition, Duration timeout) {
+        return caller.findEnd(sufficientPosition, timeout).position();
     }
 
     /**

@@ -8,7 +8,6 @@ import org.nauset.admin.CommandException;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.client.reader.HistoryClient;
@@ -30,8 +29,7 @@ record ClusterSource(ClientContext context, Credentials credentials, HistoryClie
     /** Unlike the current end, this needs no further block. */
     @Override
     public long findEndPosition(long sufficientPosition) {
-        return EndPositionQuery.findEnd(context, credentials, BLOCK_TIMEOUT, sufficientPosition)
-                .position();
+        return history.findEndPosition(sufficientPosition, BLOCK_TIMEOUT);
     }
 
     @Override

@@ -22,7 +22,6 @@ import org.nauset.cli.client.TimeConverter;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.HistoryClient;
 import org.nauset.protocol.api.CallerRole;
@@ -119,12 +118,12 @@ public final class ExportCommand implements Runnable {
             try (ClientContext context = ClientContext.open(config)) {
                 Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.READER);
                 credentials.checkRole(CallerRole.READER);
-                if (member != null) {
-                    // One validator may conceal the change that has given the name to another member.
-                    EndPositionQuery.findEnd(context, credentials, EPOCH_TIMEOUT);
-                    selectMember(member, context.getEpochChain(), MemberProfile::findMemberIndex);
-                }
                 try (HistoryClient history = new HistoryClient(context, credentials)) {
+                    if (member != null) {
+                        // One validator may conceal the change that has given the name to another member.
+                        history.findEndPosition(Long.MAX_VALUE, EPOCH_TIMEOUT);
+                        selectMember(member, context.getEpochChain(), MemberProfile::findMemberIndex);
+                    }
                     exportEntries(new ClusterSource(context, credentials, history));
                 }
             }

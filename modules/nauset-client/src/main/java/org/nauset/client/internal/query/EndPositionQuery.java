@@ -67,16 +67,14 @@ public final class EndPositionQuery {
      * @throws ClientException UNAVAILABLE unless a quorum certifies a block within timeout
      */
     public static OrderEnd findEnd(ClientContext context, Credentials credentials, Duration timeout) {
-        return findEnd(context, credentials, timeout, Long.MAX_VALUE);
+        return findEnd(context, credentials, timeout, Long.MAX_VALUE, () -> {});
     }
 
-    /** Also returns, even without a quorum, once a verified checkpoint reaches sufficientPosition. */
-    public static OrderEnd findEnd(
-            ClientContext context, Credentials credentials, Duration timeout, long sufficientPosition) {
-        return findEnd(context, credentials, timeout, sufficientPosition, () -> {});
-    }
-
-    /** @param cancellationCheck runs before each poll, and ends the query by throwing */
+    /**
+     * Also returns, even without a quorum, once a verified checkpoint reaches sufficientPosition.
+     *
+     * @param cancellationCheck runs before each poll, and ends the query by throwing
+     */
     static OrderEnd findEnd(
             ClientContext context,
             Credentials credentials,

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -59,6 +59,12 @@ public final class HistoryCaller implements AutoCloseable {
             }
             return ClientException.joinCall(Objects.requireNonNull(lastEnd));
         }
+    }
+
+    /** See {@link EndPositionQuery#findEnd}. */
+    public EndPositionQuery.OrderEnd findEnd(long sufficientPosition, Duration timeout) {
+        CallbackGuard.checkMayBlock("A history query");
+        return EndPositionQuery.findEnd(context, credentials, timeout, sufficientPosition, caller::checkOpen);
     }
 
     /** Any validator can prove a value, but only those that are up to date show its absence, as NOT_FOUND. */

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.EpochMetadata;

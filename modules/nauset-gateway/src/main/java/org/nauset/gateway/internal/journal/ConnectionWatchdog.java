@@ -7,7 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -124,10 +124,11 @@ public final class OldJournal {
         Bytes payload = getBytes(row, "payload");
         Digest payloadDigest = EntryLeaf.computePayloadDigest(payload);
         if (!checkIntegrity(
-                payloadDigest.toBytes().equals(getBytes(row, "payload_digest")),
-                "the payload with sequence=" + sequence + " has another digest")
+                        payloadDigest.toBytes().equals(getBytes(row, "payload_digest")),
+                        "the payload with sequence=" + sequence + " has another digest")
                 || !checkIntegrity(
-                        row.containsKey("idempotency_key") && StandardCharsets.US_ASCII.newEncoder().canEncode(key),
+                        row.containsKey("idempotency_key")
+                                && StandardCharsets.US_ASCII.newEncoder().canEncode(key),
                         "the key with sequence=" + sequence + " is not ASCII")) {
             return;
         }

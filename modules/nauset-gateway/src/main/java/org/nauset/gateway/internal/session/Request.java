@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.client.concurrent.GuardedFuture;
 import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.internal.port.RequestDigest;
 import org.nauset.gateway.internal.port.RequestSecret;

@@ -131,9 +131,11 @@ final class RequestBatch {
             throw new AmbiguousKeyException(request.key(), ambiguous.position());
         } else if (match instanceof EarlierRecords.SimilarKey similar) {
             checkHistoryIsRead();
-            throw new AmbiguousKeyException("idempotency_key=" + request.key() + " was not submitted: the journal of an"
-                    + " earlier release had an equal payload pending under idempotency_key=" + similar.storedKey()
-                    + ", which differs in one bit. That format has no checksum, so this may be the retry of a damaged key");
+            throw new AmbiguousKeyException(
+                    "idempotency_key=" + request.key() + " was not submitted: the journal of an"
+                            + " earlier release had an equal payload pending under idempotency_key="
+                            + similar.storedKey()
+                            + ", which differs in one bit. That format has no checksum, so this may be the retry of a damaged key");
         } else {
             applyToUnknownKey(request);
         }

@@ -1,4 +1,4 @@
-package org.nauset.client.internal.transport;
+package org.nauset.client.concurrent;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;

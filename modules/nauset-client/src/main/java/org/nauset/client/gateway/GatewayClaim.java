@@ -1,4 +1,4 @@
-package org.nauset.client.internal.query;
+package org.nauset.client.gateway;
 
 import java.security.SecureRandom;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package org.nauset.client.reader.internal;
+package org.nauset.protocol.block;
 
 import java.time.Instant;
 

@@ -1,4 +1,4 @@
-package org.nauset.client.internal.query;
+package org.nauset.client.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

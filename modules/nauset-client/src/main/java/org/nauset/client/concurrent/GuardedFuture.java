@@ -1,4 +1,4 @@
-package org.nauset.client.internal.transport;
+package org.nauset.client.concurrent;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

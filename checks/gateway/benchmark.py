@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures one HTTP gateway's added latency and sustained rate."""
+"""Measures one HTTP gateway's added latency and sustained rate, on a new cluster of four validators."""
 
 import argparse
 import json
@@ -7,7 +7,7 @@ import subprocess
 
 from deployment import REPOSITORY_ROOT, Deployment, Server, format_journal_url, is_ready, wait_until
 
-LATENCY_RATE = 4000
+JOURNALS = ["sqlite", "postgres"]
 WARMUP_SECONDS = 20
 
 
@@ -19,30 +19,40 @@ def run_load(deployment: Deployment, gateway: Server, rate: int, *arguments: obj
     return list(map(json.loads, subprocess.check_output(list(map(str, command)), cwd=REPOSITORY_ROOT).splitlines()))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("journal", choices=["sqlite", "postgres"])
-    parser.add_argument("--seconds", type=int, default=60, help="the measured time of each load")
-    parser.add_argument("--rate", type=int, default=10_000, help="the payments per second of the sustained load")
-    parser.add_argument("--base-port", type=int, default=17400, help="the first of 14 free ports")
-    arguments = parser.parse_args()
+def measure_journal(journal: str, arguments: argparse.Namespace) -> None:
     with Deployment(arguments.base_port) as deployment:
         deployment.start_cluster()
         options = []
-        if arguments.journal == "postgres":
+        if journal == "postgres":
             options = ["--journal-url", format_journal_url([deployment.start_database(deployment.allocate_port()).port])]
         gateway = deployment.start_gateway(*options)
         wait_until("the gateway is ready", lambda: is_ready(gateway))
         # Gateways 0 and 4 belong to the same member, so they use the same validator.
-        results = run_load(deployment, gateway, LATENCY_RATE, arguments.seconds, deployment.cluster_directory / "gateways/4.toml")
-        results += run_load(deployment, gateway, arguments.rate, arguments.seconds)
-        names = [f"http_{LATENCY_RATE}", f"plain_{LATENCY_RATE}", f"http_{arguments.rate}"]
-        for name, result in zip(names, results, strict=True):
-            print(arguments.journal, name, json.dumps(result))
-        final_count = sum(result["final_count"] for result in results)
-        payloads = [entry["payload_base64"] for entry in deployment.read_entries() if entry["kind"] == "instruction"]
+        plain_config = deployment.cluster_directory / "gateways/4.toml"
+        http, plain = run_load(deployment, gateway, arguments.latency_rate, arguments.seconds, plain_config)
+        added_millis = {name: round(http[name] - plain[name], 1) for name in ("p50_millis", "p99_millis")}
+        for name, result in {"http": http, "plain": plain, "added": added_millis}.items():
+            print(journal, f"{name}_{arguments.latency_rate}", json.dumps(result), flush=True)
+        final_count = http["final_count"] + plain["final_count"]
+        for rate in arguments.rates:
+            (result,) = run_load(deployment, gateway, rate, arguments.seconds)
+            print(journal, f"http_{rate}", json.dumps(result), flush=True)
+            final_count += result["final_count"]
+        payloads = [entry["payload_base64"] for entry in deployment.read_entries() if entry["kind"] != "open_session"]
         if not len(payloads) == len(set(payloads)) == final_count:
             raise SystemExit(f"entry_count={len(payloads)} and distinct_count={len(set(payloads))}; expected {final_count}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("journal", nargs="?", choices=JOURNALS, help="default: both")
+    parser.add_argument("--seconds", type=int, default=15, help="the measured time of each load")
+    parser.add_argument("--latency-rate", type=int, default=4000, help="the payments per second beside the plain gateway")
+    parser.add_argument("--rates", type=int, nargs="*", default=[10_000, 20_000], help="those of the sustained loads")
+    parser.add_argument("--base-port", type=int, default=17400, help="the first of 14 free ports")
+    arguments = parser.parse_args()
+    for journal in [arguments.journal] if arguments.journal else JOURNALS:
+        measure_journal(journal, arguments)
 
 
 if __name__ == "__main__":

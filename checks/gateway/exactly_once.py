@@ -32,6 +32,8 @@ THREAD_COUNT = 400
 # Below the takeover timeout, so that callers abandon requests that a frozen instance later resumes.
 REQUEST_TIMEOUT_SECONDS = 3
 REPEATED_FRACTION = 0.25
+# These keys are not the UUID in their payloads.
+SUFFIXED_FRACTION = 0.25
 WITHHELD_KEY_COUNT = 8
 # Over several receipt latencies, so that the last keys are in every stage from unsigned to final.
 STREAMED_KEY_COUNT = 400
@@ -41,7 +43,7 @@ OUTAGE_SECONDS = 65
 
 
 def create_key() -> str:
-    return str(uuid.uuid4())
+    return str(uuid.uuid4()) + (":suffix" if random.random() < SUFFIXED_FRACTION else "")
 
 
 def create_payload(key: str) -> bytes:

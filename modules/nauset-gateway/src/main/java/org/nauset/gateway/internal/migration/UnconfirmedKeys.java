@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.nauset.gateway.internal.port.EarlierRecords.Query;
@@ -96,8 +97,9 @@ final class UnconfirmedKeys {
                 rowKeysByKey.values().stream().flatMap(List::stream).toList());
         Map<String, SimilarKey> matches = new HashMap<>();
         rowKeysByKey.forEach((key, rowKeys) -> rowKeys.stream()
-                .filter(rows::containsKey)
-                .flatMap(rowKey -> readKeys(rows.get(rowKey)).stream())
+                .map(rows::get)
+                .filter(Objects::nonNull)
+                .flatMap(row -> readKeys(row).stream())
                 .filter(storedKey -> countDifferentBits(storedKey, key) == 1)
                 .findFirst()
                 .ifPresent(storedKey -> matches.put(key, new SimilarKey(storedKey))));

@@ -85,8 +85,9 @@ exec_nauset() {
   shift 2
   case "${1:-} ${2:-}" in
     "validator run") profile=validator ;;
-    "submit "* | "tail "* | "receipt "*) profile=stream ;;
+    "submit "* | "tail "* | "inbox "* | "receipt "*) profile=stream ;;
     "gateway serve") profile=gateway ;;
+    "reader serve") profile=reader ;;
     "audit "* | "export "*) profile=audit ;;
   esac
   JVM_OPTIONS=("@$options_directory/$profile.options")

@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.cli.reader.ReaderCommand;
 import java.util.List;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
@@ -38,6 +39,7 @@ public final class NausetCommand {
             ClientCommand.class,
             MemberCommand.class,
             GatewayCommand.class,
+            ReaderCommand.class,
             ReconfigureCommand.class,
             SubmitCommand.class,
             TailCommand.class,
@@ -51,12 +53,12 @@ public final class NausetCommand {
     private NausetCommand() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length == 0 || !List.of("validator", "gateway").contains(arguments[0])) {
+        if (arguments.length == 0 || !List.of("validator", "gateway", "reader").contains(arguments[0])) {
             // logback.xml reads this property. Only a service reports its normal operation.
             System.setProperty("nauset.log.default", "WARN");
         }
         if (arguments.length > 0
-                && List.of("submit", "tail", "status", "member", "reconfigure", "gateway", "export")
+                && List.of("submit", "tail", "status", "member", "reconfigure", "gateway", "reader", "inbox", "export")
                         .contains(arguments[0])) {
             LibraryPreloader.startPreloading();
         }

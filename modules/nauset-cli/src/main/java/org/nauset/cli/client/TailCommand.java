@@ -1,5 +1,7 @@
 package org.nauset.cli.client;
 
+import org.nauset.client.line.EntryLineStream;
+import org.nauset.client.line.LineStream;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,11 +32,6 @@ import picocli.CommandLine.Option;
 /** {@code nauset tail}. */
 @Command(name = "tail", description = "Prints verified entries as JSON lines, and waits for future positions.")
 public final class TailCommand implements Runnable {
-    /** How often a wait that is caused by a failure is reported. */
-    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
-
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
     @Mixin
     ConfigOption configOption;
 
@@ -51,16 +48,11 @@ public final class TailCommand implements Runnable {
         Instant time;
     }
 
-    record WatermarkLine(long watermark, long nextPosition) {}
-
     @ArgGroup(multiplicity = "1")
     StartOptions start;
 
-    @Option(names = "--watermarks", description = "Also prints the time before which no further entry can be dated.")
-    boolean printsWatermarks;
-
-    @Option(names = "--count", paramLabel = "K", description = "Exit after this many entries.")
-    long entryCount = Long.MAX_VALUE;
+    @Mixin
+    LinePrinter printer;
 
     @Option(names = "--validator", paramLabel = "I", description = "Read from this validator only.")
     @Nullable
@@ -68,33 +60,13 @@ public final class TailCommand implements Runnable {
 
     @Override
     public void run() {
-        UsageException.checkOptionRange("count", entryCount, 0, Long.MAX_VALUE);
+        printer.checkOptions();
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config);
-                EntryReader reader =
-                        openReader(context, config.readCredentials(context.getGenesis(), CallerRole.READER));
-                StandardOutput output = new StandardOutput();
-                ExecutorService printer = Executors.newSingleThreadExecutor()) {
-            // One block is printed while the next is verified; both take about equally long.
-            CompletableFuture<Void> printResult = CompletableFuture.completedFuture(null);
-            long remainingCount = entryCount;
-            while (remainingCount > 0) {
-                EntryBlock block = waitForBlock(reader, output, printResult);
-                int printedCount =
-                        (int) Math.min(remainingCount, block.entries().size());
-                printResult.join();
-                printResult = CompletableFuture.runAsync(() -> printEntries(output, block, printedCount), printer);
-                remainingCount -= printedCount;
-            }
-            printResult.join();
+                LineStream stream = new EntryLineStream(
+                        openReader(context, config.readCredentials(context.getGenesis(), CallerRole.READER)))) {
+            printer.printStream(stream);
         }
-    }
-
-    private static void printEntries(StandardOutput output, EntryBlock block, int printedCount) {
-        for (Entry entry : block.entries().subList(0, printedCount)) {
-            output.writeJsonLine(EntryLine.fromEntry(entry, block.checkpoint().header()));
-        }
-        output.flush();
     }
 
     private long findStartPosition(ClientContext context, Credentials credentials) {
@@ -117,29 +89,5 @@ public final class TailCommand implements Runnable {
         }
         ValidatorSelection.selectValidators(context, credentials, List.of(validatorIndex));
         return EntryReader.openPinned(context, credentials, fromPosition, validatorIndex);
-    }
-
-    private EntryBlock waitForBlock(EntryReader reader, StandardOutput output, CompletableFuture<Void> printResult) {
-        Instant printedWatermark = reader.getWatermark();
-        long reportNanos = System.nanoTime();
-        while (true) {
-            EntryBlock block = reader.readBlock(POLL_INTERVAL);
-            if (block != null) {
-                return block;
-            }
-            // A failure to print ends the command even if no further block arrives.
-            printResult.join();
-            Instant watermark = reader.getWatermark();
-            if (printsWatermarks && watermark.isAfter(printedWatermark)) {
-                output.writeJsonLine(new WatermarkLine(watermark.toEpochMilli(), reader.getNextPosition()));
-                output.flush();
-                printedWatermark = watermark;
-            }
-            ClientException error = reader.getLastError();
-            if (error != null && System.nanoTime() - reportNanos >= REPORT_INTERVAL.toNanos()) {
-                System.err.printf("Waiting for position=%d: %s%n", reader.getNextPosition(), error.getMessage());
-                reportNanos = System.nanoTime();
-            }
-        }
     }
 }

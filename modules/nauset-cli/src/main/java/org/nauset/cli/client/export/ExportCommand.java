@@ -17,7 +17,7 @@ import org.nauset.admin.ProgressReporter;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.EpochsOption;
 import org.nauset.cli.StandardOutput;
-import org.nauset.cli.client.EntryLine;
+import org.nauset.client.line.EntryLine;
 import org.nauset.cli.client.TimeConverter;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;

@@ -1,4 +1,4 @@
-package org.nauset.cli.client;
+package org.nauset.client.line;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
@@ -8,7 +8,7 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 
-/** One line of tail or export. */
+/** One entry of the order. A sealed payload stays ciphertext. */
 @SuppressWarnings("ArrayRecordComponent") // A line is only written.
 public record EntryLine(
         long position,
@@ -20,7 +20,7 @@ public record EntryLine(
         long height,
         long timestamp,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Object> attributes,
-        byte[] payloadBase64) {
+        byte[] payloadBase64) implements Line {
 
     public static EntryLine fromEntry(Entry entry, BlockHeader header) {
         return new EntryLine(
@@ -34,5 +34,10 @@ public record EntryLine(
                 header.timestampMillis(),
                 AttributeFields.formatAttributes(entry.attributes()),
                 entry.payload().toByteArray());
+    }
+
+    @Override
+    public long getCursor() {
+        return position;
     }
 }

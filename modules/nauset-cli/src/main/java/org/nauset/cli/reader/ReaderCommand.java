@@ -1,0 +1,42 @@
+package org.nauset.cli.reader;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.nauset.cli.ConfigOption;
+import org.nauset.cli.ListenOptions;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
+import org.nauset.http.reader.ReaderService;
+import org.nauset.http.server.BearerToken;
+import org.nauset.http.server.HttpServer;
+import org.nauset.http.server.ServiceHandler;
+import org.nauset.protocol.api.CallerRole;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nauset reader}. */
+@Command(name = "reader", description = "Runs a reader for applications that use HTTP.")
+public final class ReaderCommand {
+    private static final int DEFAULT_PORT = 7081;
+
+    @Command(name = "serve", description = "Serves the verified order and the member's inbox over HTTP. Runs in the foreground.")
+    void serveRequests(
+            @Mixin ConfigOption configOption,
+            @Option(names = "--keyring", paramLabel = "DIR", description = "The member's encryption keys. The inbox needs it.")
+                    @Nullable Path keyringDirectory,
+            @Option(names = "--state-dir", required = true, paramLabel = "D", description = "Holds the bearer token.")
+                    Path stateDirectory,
+            @Mixin ListenOptions listenOptions)
+            throws Exception {
+        ClientConfig config = ClientConfig.read(configOption.getFile());
+        try (HttpServer server = listenOptions.bindServer(DEFAULT_PORT);
+                ClientContext context = ClientContext.open(config);
+                ReaderService service = new ReaderService(
+                        context, config.readCredentials(context.getGenesis(), CallerRole.READER), keyringDirectory)) {
+            server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
+            System.err.println("Listening on " + server.getUrl());
+            server.waitForTermination(service.waitForTermination());
+        }
+    }
+}

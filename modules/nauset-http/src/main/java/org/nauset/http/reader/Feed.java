@@ -1,0 +1,189 @@
+package org.nauset.http.reader;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.line.LineStream;
+import org.nauset.client.line.StreamKind;
+import org.nauset.http.server.HttpRefusalException;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One stream from the cluster, which a thread reads into a window for all requests with nearby cursors. Thread-safe. */
+final class Feed implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Feed.class);
+    private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
+
+    /** Reading this many lines takes less time than opening a stream. */
+    private static final long MAX_SKIPPED_LINE_COUNT = 10_000;
+
+    private final StreamKind kind;
+    private final FeedLimits limits;
+
+    // Guarded by this.
+    private final LineWindow window;
+    /** Whether the last read has found that the cluster advances, and has no further entry. */
+    private boolean isCurrent;
+    /** Whether the end of the whole stream was near the window's when it was last known. */
+    private boolean isNearEnd;
+
+    private long progressNanos = System.nanoTime();
+    private @Nullable Long firstUndecidedNanos;
+    private @Nullable ClientException lastError;
+    /** A failure that enough validators have confirmed, or one of this process. */
+    private @Nullable RuntimeException conclusiveError;
+
+    private boolean isClosed;
+
+    Feed(StreamKind kind, LongFunction<LineStream> opener, long fromCursor, FeedLimits limits) {
+        this.kind = kind;
+        this.limits = limits;
+        window = new LineWindow(fromCursor);
+        Thread.ofPlatform().daemon().name("nauset-feed-" + kind.getName()).start(() -> readStream(opener, fromCursor));
+    }
+
+    /** If this returns false, only another stream can answer soon and correctly. */
+    synchronized boolean canServe(long cursor) {
+        long endCursor = window.getEndCursor();
+        if (isClosed || cursor < window.getFirstCursor()) {
+            return false;
+        }
+        if (cursor < endCursor) {
+            // A new stream reads the keyring again.
+            return !window.getLine(cursor).isUndecided() || !isKeyRetryDue();
+        }
+        // After an undecided line, the stream's watermark has stopped.
+        return firstUndecidedNanos == null
+                && (cursor == endCursor || (isNearEnd && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT));
+    }
+
+    /**
+     * Waits for a line until deadlineNanos. After that it returns an empty page, but only once the stream is known to be current.
+     *
+     * @return null if the feed can no longer serve cursor
+     * @throws HttpRefusalException if the stream has failed, or has made no progress for the timeout of {@link FeedLimits}
+     */
+    synchronized @Nullable Page readPage(long cursor, int maxLineCount, long deadlineNanos)
+            throws HttpRefusalException, InterruptedException {
+        boolean wasFull = window.isFull();
+        window.recordRequest(cursor);
+        if (wasFull && !window.isFull()) {
+            progressNanos = System.nanoTime();
+            notifyAll();
+        }
+        while (true) {
+            if (cursor >= window.getEndCursor() && conclusiveError != null) {
+                throw createRefusal(cursor, conclusiveError);
+            }
+            if (!canServe(cursor)) {
+                return null;
+            }
+            long nowNanos = System.nanoTime();
+            long waitNanos = deadlineNanos - nowNanos;
+            if (cursor < window.getEndCursor()) {
+                // An undecided line is no progress, and a consumer would repeat its request at once.
+                if (waitNanos <= 0 || !window.getLine(cursor).isUndecided()) {
+                    return window.createPage(cursor, maxLineCount);
+                }
+                waitNanos = Math.min(waitNanos, limits.keyRetryInterval().toNanos());
+            } else if (waitNanos <= 0) {
+                if (isCurrent) {
+                    return window.createPage(cursor, maxLineCount);
+                }
+                waitNanos = progressNanos + limits.progressTimeout().toNanos() - nowNanos;
+                if (waitNanos <= 0) {
+                    throw createRefusal(cursor, lastError);
+                }
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
+        }
+    }
+
+    synchronized long getSizeBytes() {
+        return window.getSizeBytes();
+    }
+
+    /** True once the stream has ended with a failure of this process, too. */
+    synchronized boolean isClosed() {
+        return isClosed;
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        notifyAll();
+    }
+
+    private boolean isKeyRetryDue() {
+        return firstUndecidedNanos != null
+                && System.nanoTime() - firstUndecidedNanos >= limits.keyRetryInterval().toNanos();
+    }
+
+    private HttpRefusalException createRefusal(long cursor, @Nullable RuntimeException cause) {
+        boolean isPruned = cause instanceof ClientException error
+                && error.getCode() == ErrorCode.PRUNED
+                && cursor == window.getEndCursor();
+        return new HttpRefusalException(
+                isPruned ? HttpStatus.GONE_410 : HttpStatus.SERVICE_UNAVAILABLE_503,
+                "cannot read " + kind.getCursorName() + "=" + cursor + ": "
+                        + (cause == null ? "no validator has answered yet" : cause.getMessage()));
+    }
+
+    private void readStream(LongFunction<LineStream> opener, long fromCursor) {
+        try (LineStream stream = opener.apply(fromCursor)) {
+            while (waitForCapacity()) {
+                try {
+                    appendLines(
+                            stream.readLines(READ_TIMEOUT).stream().map(EncodedLine::encodeLine).toList(), stream);
+                } catch (ClientException error) {
+                    recordFailure(error);
+                    // The stream keeps trying, unless it is closed, and then it throws at once.
+                    Thread.sleep(READ_TIMEOUT);
+                }
+            }
+        } catch (RuntimeException exception) {
+            LOGGER.warn("Reading stream={} has failed: {}", kind.getName(), exception.toString());
+            recordFailure(exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        } finally {
+            close();
+        }
+    }
+
+    private synchronized boolean waitForCapacity() throws InterruptedException {
+        while (!isClosed && window.isFull()) {
+            wait();
+        }
+        return !isClosed;
+    }
+
+    private synchronized void appendLines(List<EncodedLine> lines, LineStream stream) {
+        boolean wasCurrent = isCurrent;
+        window.appendLines(lines, stream.getWatermark().toEpochMilli());
+        lastError = stream.getLastError();
+        isCurrent = lines.isEmpty() && lastError == null;
+        if (isCurrent || !lines.isEmpty()) {
+            progressNanos = System.nanoTime();
+            conclusiveError = null;
+            isNearEnd = stream.getStatistics().certifiedPosition() - window.getEndCursor() <= MAX_SKIPPED_LINE_COUNT;
+        }
+        if (firstUndecidedNanos == null && lines.stream().anyMatch(EncodedLine::isUndecided)) {
+            firstUndecidedNanos = System.nanoTime();
+        }
+        if (!lines.isEmpty() || isCurrent != wasCurrent) {
+            notifyAll();
+        }
+    }
+
+    private synchronized void recordFailure(RuntimeException error) {
+        conclusiveError = error;
+        isCurrent = false;
+        notifyAll();
+    }
+}

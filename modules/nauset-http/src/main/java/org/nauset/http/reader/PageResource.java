@@ -1,0 +1,73 @@
+package org.nauset.http.reader;
+
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+import org.nauset.client.line.StreamKind;
+import org.nauset.http.server.HttpRefusalException;
+import org.nauset.http.server.HttpReply;
+import org.nauset.http.server.HttpService;
+import org.nauset.http.server.QueryParameters;
+import org.nauset.metrics.MetricRegistry;
+import org.nauset.protocol.encoding.ByteReader;
+
+/** {@code /v1/entries} or {@code /v1/inbox}. Thread-safe; a request blocks its thread. */
+final class PageResource implements HttpService.Resource {
+    /** The responses that are being written. A consumer that stops reading holds its share until the idle timeout. */
+    static final int MAX_RESPONSE_BYTES = 128 << 20;
+
+    private static final long DEFAULT_LIMIT = 1000;
+    private static final long MAX_LIMIT = 10_000;
+
+    private final StreamKind kind;
+    private final FeedPool feeds;
+    private final Semaphore responseBytes;
+    private final LongAdder servedCount = new LongAdder();
+    private final LongAdder undecidedPageCount = new LongAdder();
+
+    PageResource(StreamKind kind, FeedPool feeds, int maxResponseBytes) {
+        this.kind = kind;
+        this.feeds = feeds;
+        responseBytes = new Semaphore(maxResponseBytes);
+    }
+
+    @Override
+    public HttpReply answerRequest(Request request) throws HttpRefusalException, InterruptedException {
+        String cursorName = "from_" + kind.getCursorName();
+        QueryParameters parameters = new QueryParameters(request, List.of(cursorName, "limit", "wait_seconds"));
+        long cursor = parameters.parseInteger(cursorName, null, 0, ByteReader.MAX_COUNTER);
+        Page page = feeds.readPage(
+                cursor,
+                (int) parameters.parseInteger("limit", DEFAULT_LIMIT, 1, MAX_LIMIT),
+                System.nanoTime() + TimeUnit.SECONDS.toNanos(parameters.parseWaitSeconds(0)));
+        int sizeBytes = page.computeMaxSizeBytes();
+        if (!responseBytes.tryAcquire(sizeBytes)) {
+            throw new HttpRefusalException(
+                    HttpStatus.TOO_MANY_REQUESTS_429,
+                    "responses that other consumers have not read leave no memory for size_bytes=" + sizeBytes);
+        }
+        Request.addCompletionListener(request, failure -> responseBytes.release(sizeBytes));
+        servedCount.add(page.lines().size());
+        if (page.nextCursor() < cursor + page.lines().size()) {
+            undecidedPageCount.increment();
+        }
+        return new HttpReply(HttpStatus.OK_200, "application/json", page.encodeJson(kind));
+    }
+
+    void registerMetrics(MetricRegistry registry) {
+        String[] labels = {"stream", kind.getName()};
+        registry.addCounter("reader_served_entries", "Entries in responses.", servedCount::sum, labels);
+        registry.addGauge("reader_open_streams", "Streams from the cluster.", feeds::getFeedCount, labels);
+        registry.addCounter("reader_opened_streams", "Streams that a request has opened.", feeds::getOpenedCount, labels);
+        registry.addGauge("reader_buffered_bytes", "Formatted entries in memory.", feeds::getSizeBytes, labels);
+        if (kind == StreamKind.INBOX) {
+            registry.addCounter(
+                    "reader_key_unavailable_pages",
+                    "Responses that end with an entry whose key the keyring lacks.",
+                    undecidedPageCount::sum);
+        }
+    }
+}

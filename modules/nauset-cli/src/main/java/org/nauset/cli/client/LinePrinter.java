@@ -52,7 +52,8 @@ public final class LinePrinter {
         }
     }
 
-    private List<? extends Line> waitForLines(LineStream stream, StandardOutput output, CompletableFuture<Void> printResult) {
+    private List<? extends Line> waitForLines(
+            LineStream stream, StandardOutput output, CompletableFuture<Void> printResult) {
         Instant printedWatermark = stream.getWatermark();
         long reportNanos = System.nanoTime();
         while (true) {
@@ -64,14 +65,16 @@ public final class LinePrinter {
             printResult.join();
             Instant watermark = stream.getWatermark();
             if (printsWatermarks && watermark.isAfter(printedWatermark)) {
-                output.writeJsonLine(stream.getKind().createWatermarkFields(watermark.toEpochMilli(), stream.getNextCursor()));
+                output.writeJsonLine(
+                        stream.getKind().createWatermarkFields(watermark.toEpochMilli(), stream.getNextCursor()));
                 output.flush();
                 printedWatermark = watermark;
             }
             ClientException error = stream.getLastError();
             if (error != null && System.nanoTime() - reportNanos >= REPORT_INTERVAL.toNanos()) {
                 System.err.printf(
-                        "Waiting for %s=%d: %s%n", stream.getKind().getCursorName(), stream.getNextCursor(), error.getMessage());
+                        "Waiting for %s=%d: %s%n",
+                        stream.getKind().getCursorName(), stream.getNextCursor(), error.getMessage());
                 reportNanos = System.nanoTime();
             }
         }

@@ -11,6 +11,7 @@ import org.nauset.http.server.BearerToken;
 import org.nauset.http.server.HttpServer;
 import org.nauset.http.server.ServiceHandler;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.sealing.Keyring;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,20 +21,27 @@ import picocli.CommandLine.Option;
 public final class ReaderCommand {
     private static final int DEFAULT_PORT = 7081;
 
-    @Command(name = "serve", description = "Serves the verified order and the member's inbox over HTTP. Runs in the foreground.")
+    @Command(
+            name = "serve",
+            description = "Serves the verified order and the member's inbox over HTTP. Runs in the foreground.")
     void serveRequests(
             @Mixin ConfigOption configOption,
-            @Option(names = "--keyring", paramLabel = "DIR", description = "The member's encryption keys. The inbox needs it.")
-                    @Nullable Path keyringDirectory,
+            @Option(
+                            names = "--keyring",
+                            paramLabel = "DIR",
+                            description = "The member's encryption keys. The inbox needs it.")
+                    @Nullable
+                    Path keyringDirectory,
             @Option(names = "--state-dir", required = true, paramLabel = "D", description = "Holds the bearer token.")
                     Path stateDirectory,
             @Mixin ListenOptions listenOptions)
             throws Exception {
         ClientConfig config = ClientConfig.read(configOption.getFile());
+        Keyring keyring = keyringDirectory == null ? null : Keyring.open(keyringDirectory);
         try (HttpServer server = listenOptions.bindServer(DEFAULT_PORT);
                 ClientContext context = ClientContext.open(config);
                 ReaderService service = new ReaderService(
-                        context, config.readCredentials(context.getGenesis(), CallerRole.READER), keyringDirectory)) {
+                        context, config.readCredentials(context.getGenesis(), CallerRole.READER), keyring)) {
             server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
             System.err.println("Listening on " + server.getUrl());
             server.waitForTermination(service.waitForTermination());

@@ -20,7 +20,8 @@ public record EntryLine(
         long height,
         long timestamp,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Object> attributes,
-        byte[] payloadBase64) implements Line {
+        byte[] payloadBase64)
+        implements Line {
 
     public static EntryLine fromEntry(Entry entry, BlockHeader header) {
         return new EntryLine(

@@ -28,7 +28,8 @@ public final class EntryLineStream implements LineStream {
         return block == null
                 ? List.of()
                 : block.entries().stream()
-                        .map(entry -> EntryLine.fromEntry(entry, block.checkpoint().header()))
+                        .map(entry ->
+                                EntryLine.fromEntry(entry, block.checkpoint().header()))
                         .toList();
     }
 

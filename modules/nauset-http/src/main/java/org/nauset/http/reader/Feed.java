@@ -121,7 +121,8 @@ final class Feed implements AutoCloseable {
 
     private boolean isKeyRetryDue() {
         return firstUndecidedNanos != null
-                && System.nanoTime() - firstUndecidedNanos >= limits.keyRetryInterval().toNanos();
+                && System.nanoTime() - firstUndecidedNanos
+                        >= limits.keyRetryInterval().toNanos();
     }
 
     private HttpRefusalException createRefusal(long cursor, @Nullable RuntimeException cause) {
@@ -139,7 +140,10 @@ final class Feed implements AutoCloseable {
             while (waitForCapacity()) {
                 try {
                     appendLines(
-                            stream.readLines(READ_TIMEOUT).stream().map(EncodedLine::encodeLine).toList(), stream);
+                            stream.readLines(READ_TIMEOUT).stream()
+                                    .map(EncodedLine::encodeLine)
+                                    .toList(),
+                            stream);
                 } catch (ClientException error) {
                     recordFailure(error);
                     // The stream keeps trying, unless it is closed, and then it throws at once.

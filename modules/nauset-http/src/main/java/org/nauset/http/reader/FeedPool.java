@@ -60,7 +60,8 @@ final class FeedPool implements AutoCloseable {
     synchronized void closeIdleFeeds() {
         long nowNanos = System.nanoTime();
         slots.stream()
-                .filter(slot -> slot.requestCount == 0 && nowNanos - slot.releaseNanos >= limits.idleTimeout().toNanos())
+                .filter(slot -> slot.requestCount == 0
+                        && nowNanos - slot.releaseNanos >= limits.idleTimeout().toNanos())
                 .forEach(slot -> slot.feed.close());
         slots.removeIf(slot -> slot.feed.isClosed());
     }

@@ -38,7 +38,9 @@ final class LineWindow {
     }
 
     long getSizeBytes() {
-        return blocks.isEmpty() ? 0 : endOffsetBytes - blocks.firstEntry().getValue().offsetBytes();
+        return blocks.isEmpty()
+                ? 0
+                : endOffsetBytes - blocks.firstEntry().getValue().offsetBytes();
     }
 
     /** Requires that the window holds cursor. */
@@ -68,7 +70,9 @@ final class LineWindow {
         for (EncodedLine line : lines) {
             endOffsetBytes += line.json().getLength();
         }
-        while (getSizeBytes() > MAX_BYTES && blocks.size() > 1 && blocks.higherKey(blocks.firstKey()) <= requestedCursor) {
+        while (getSizeBytes() > MAX_BYTES
+                && blocks.size() > 1
+                && blocks.higherKey(blocks.firstKey()) <= requestedCursor) {
             blocks.pollFirstEntry();
         }
     }
@@ -94,10 +98,12 @@ final class LineWindow {
             lines.add(line);
             sizeBytes += line.json().getLength();
         }
-        // Block times never decrease. The stream's watermark is lower than the last line's time if an earlier line is undecided.
+        // Block times never decrease. The stream's watermark is lower than the last line's time if an earlier line is
+        // undecided.
         long pageWatermarkMillis = nextCursor < endCursor
                 ? getLine(nextCursor).timestampMillis()
-                : Math.max(watermarkMillis, lines.isEmpty() ? 0 : lines.getLast().timestampMillis());
+                : Math.max(
+                        watermarkMillis, lines.isEmpty() ? 0 : lines.getLast().timestampMillis());
         return new Page(lines, nextCursor, pageWatermarkMillis);
     }
 }

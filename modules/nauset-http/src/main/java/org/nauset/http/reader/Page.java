@@ -19,7 +19,8 @@ record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis) {
     private static final int MAX_FRAME_BYTES = 128;
 
     int computeMaxSizeBytes() {
-        return MAX_FRAME_BYTES + lines.stream().mapToInt(line -> line.json().getLength() + 1).sum();
+        return MAX_FRAME_BYTES
+                + lines.stream().mapToInt(line -> line.json().getLength() + 1).sum();
     }
 
     Bytes encodeJson(StreamKind kind) {
@@ -30,8 +31,8 @@ record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis) {
             }
             writer.writeFixedBytes(lines.get(index).json());
         }
-        return writer.writeFixedBytes(encodeText(
-                        "],\"" + kind.getNextCursorName() + "\":" + nextCursor + ",\"watermark\":" + watermarkMillis + "}\n"))
+        return writer.writeFixedBytes(encodeText("],\"" + kind.getNextCursorName() + "\":" + nextCursor
+                        + ",\"watermark\":" + watermarkMillis + "}\n"))
                 .toBytes();
     }
 

@@ -61,7 +61,8 @@ final class PageResource implements HttpService.Resource {
         String[] labels = {"stream", kind.getName()};
         registry.addCounter("reader_served_entries", "Entries in responses.", servedCount::sum, labels);
         registry.addGauge("reader_open_streams", "Streams from the cluster.", feeds::getFeedCount, labels);
-        registry.addCounter("reader_opened_streams", "Streams that a request has opened.", feeds::getOpenedCount, labels);
+        registry.addCounter(
+                "reader_opened_streams", "Streams that a request has opened.", feeds::getOpenedCount, labels);
         registry.addGauge("reader_buffered_bytes", "Formatted entries in memory.", feeds::getSizeBytes, labels);
         if (kind == StreamKind.INBOX) {
             registry.addCounter(

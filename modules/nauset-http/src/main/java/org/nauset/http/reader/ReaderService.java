@@ -1,6 +1,5 @@
 package org.nauset.http.reader;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +24,7 @@ import org.nauset.http.server.HttpService;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.sealing.Keyring;
 
 /** The order and a member's inbox over HTTP. It stores nothing. docs/http-reader.md and openapi.json describe the paths. */
 public final class ReaderService implements HttpService, AutoCloseable {
@@ -43,15 +43,15 @@ public final class ReaderService implements HttpService, AutoCloseable {
     private final Future<?> maintenance;
     private volatile @Nullable Progress progress;
 
-    /** @param keyringDirectory null serves only the order */
-    public ReaderService(ClientContext context, Credentials credentials, @Nullable Path keyringDirectory) {
-        this(context, credentials, keyringDirectory, FeedLimits.DEFAULTS, PageResource.MAX_RESPONSE_BYTES);
+    /** @param keyring null serves only the order */
+    public ReaderService(ClientContext context, Credentials credentials, @Nullable Keyring keyring) {
+        this(context, credentials, keyring, FeedLimits.DEFAULTS, PageResource.MAX_RESPONSE_BYTES);
     }
 
     ReaderService(
             ClientContext context,
             Credentials credentials,
-            @Nullable Path keyringDirectory,
+            @Nullable Keyring keyring,
             FeedLimits limits,
             int maxResponseBytes) {
         credentials.checkRole(CallerRole.READER);
@@ -96,10 +96,13 @@ public final class ReaderService implements HttpService, AutoCloseable {
         Progress newest = progress;
         if (newest == null) {
             return new Health(
-                    true, false, "unavailable: no validator has sent a checkpoint; none is reachable, or the key is not enrolled");
+                    true,
+                    false,
+                    "unavailable: no validator has sent a checkpoint; none is reachable, or the key is not enrolled");
         }
         Duration timeout = limits.progressTimeout();
-        boolean isReady = newest.advanceNanos() != null && System.nanoTime() - newest.advanceNanos() < timeout.toNanos();
+        boolean isReady =
+                newest.advanceNanos() != null && System.nanoTime() - newest.advanceNanos() < timeout.toNanos();
         return new Health(
                 true,
                 isReady,
@@ -110,7 +113,10 @@ public final class ReaderService implements HttpService, AutoCloseable {
     @Override
     public void registerMetrics(MetricRegistry registry) {
         resourcesByPath.values().forEach(resource -> resource.registerMetrics(registry));
-        registry.addGauge("reader_ready", "1 while verified checkpoints advance.", () -> getHealth().isReady() ? 1 : 0);
+        registry.addGauge(
+                "reader_ready",
+                "1 while verified checkpoints advance.",
+                () -> getHealth().isReady() ? 1 : 0);
         registry.addGauge("reader_certified_position", "The position after the newest verified block.", () -> {
             Progress newest = progress;
             return newest == null ? 0 : newest.header().getEndPosition();
@@ -137,7 +143,8 @@ public final class ReaderService implements HttpService, AutoCloseable {
         pools.forEach(FeedPool::closeIdleFeeds);
         BlockHeader header = watcher.getVerifiedHeader();
         Progress previous = progress;
-        if (header != null && (previous == null || header.height() > previous.header().height())) {
+        if (header != null
+                && (previous == null || header.height() > previous.header().height())) {
             progress = new Progress(header, previous == null ? null : System.nanoTime());
         }
     }

@@ -1,0 +1,193 @@
+package org.nauset.http.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
+import org.nauset.http.server.BearerToken;
+import org.nauset.http.server.HttpServer;
+import org.nauset.http.server.ServiceHandler;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.file.NetworkAddress;
+
+class ReaderServiceTest {
+    private static final int ENTRY_COUNT = 12;
+    private static final FeedLimits LONG_TIMEOUTS =
+            new FeedLimits(8, FakeCluster.TIMEOUT, Duration.ofSeconds(2), FakeCluster.TIMEOUT);
+
+    @TempDir
+    Path stateDirectory;
+
+    private final HttpClient client = HttpClient.newHttpClient();
+    private FakeCluster cluster;
+    private ReaderService service;
+    private HttpServer server;
+    private String token;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new FakeCluster(4, 2);
+        for (int sequence = 0; sequence < ENTRY_COUNT; sequence++) {
+            cluster.orderInstruction(sequence, Attributes.NONE);
+        }
+    }
+
+    @AfterEach
+    void stopAll() {
+        client.shutdownNow();
+        server.close();
+        service.close();
+        cluster.close();
+    }
+
+    @Test
+    void pagesHaveEveryVerifiedEntryDespiteALiarAndTheWatermarkPassesThem() throws Exception {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        cluster.getValidator(0).setBehavior(Behavior.ALTER_CONTENT);
+        startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
+        List<JsonNode> entries = new ArrayList<>();
+        while (entries.size() < ENTRY_COUNT) {
+            JsonNode page = readJson("/v1/entries?limit=5&from_position=" + entries.size(), 200);
+            assertThat(page.get("entries").size()).isBetween(1, 5);
+            page.get("entries").forEach(entries::add);
+            assertThat(page.get("next_position").asInt()).isEqualTo(entries.size());
+            assertMatchesSchema(page, "EntryPage");
+        }
+
+        for (int position = 0; position < ENTRY_COUNT; position++) {
+            assertThat(Bytes.wrap(entries.get(position).get("payload_base64").binaryValue()))
+                    .isEqualTo(FakeCluster.createPayload(position));
+        }
+        assertMatchesSchema(entries.getFirst(), "Entry");
+        long lastTimestamp = entries.getLast().get("timestamp").asLong();
+        FakeCluster.waitUntil(() -> readJson("/v1/entries?from_position=" + ENTRY_COUNT, 200)
+                        .get("watermark")
+                        .asLong()
+                > lastTimestamp);
+        FakeCluster.waitUntil(() -> sendRequest("/readyz", null).statusCode() == 200);
+        assertThat(sendRequest("/metrics", null).body())
+                .contains("nauset_reader_served_entries_total{stream=\"entries\"} 12.0")
+                .contains("nauset_reader_opened_streams_total{stream=\"entries\"} 1.0");
+    }
+
+    @Test
+    void prunedPositionGets410AndARetainedOneIsServed() throws Exception {
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(10));
+        startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
+
+        assertThat(readJson("/v1/entries?from_position=9", 410).get("error").asText())
+                .isEqualTo("pruned");
+        assertThat(readJson("/v1/entries?from_position=10", 200)
+                        .at("/entries/0/position")
+                        .asInt())
+                .isEqualTo(10);
+    }
+
+    @Test
+    void unreachableClusterGets503WithTheCause() throws Exception {
+        cluster.getValidators().forEach(FakeValidator::crash);
+        startService(new FeedLimits(8, Duration.ofMillis(50), Duration.ZERO, FakeCluster.TIMEOUT), 1 << 20);
+
+        FakeCluster.waitUntil(() -> readJson("/v1/entries?from_position=0", 503)
+                .get("message")
+                .asText()
+                .startsWith("cannot read position=0: UNAVAILABLE: validatorIndex="));
+        assertThat(sendRequest("/readyz", null).statusCode()).isEqualTo(503);
+        assertThat(sendRequest("/livez", null).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void stoppedClusterGets503AtItsEndButItsEntriesAreServed() throws Exception {
+        cluster.getLedger().certifiesEmptyBlocks = false;
+        startService(new FeedLimits(8, Duration.ofMillis(50), Duration.ZERO, FakeCluster.TIMEOUT), 1 << 20);
+
+        assertThat(readJson("/v1/entries?from_position=11&wait_seconds=60", 200).get("entries"))
+                .hasSize(1);
+        FakeCluster.waitUntil(
+                () -> sendRequest("/v1/entries?from_position=12", token).body().contains("new checkpoint"));
+    }
+
+    @Test
+    void memoryOfAWrittenResponseIsReleasedAndALargerPageIsRefused() throws Exception {
+        startService(LONG_TIMEOUTS, 1000);
+        for (int index = 0; index < 20; index++) {
+            FakeCluster.waitUntil(() ->
+                    sendRequest("/v1/entries?from_position=0&limit=1", token).statusCode() == 200);
+        }
+        FakeCluster.waitUntil(
+                () -> sendRequest("/v1/entries?from_position=0", token).statusCode() == 429);
+    }
+
+    @Test
+    void invalidRequestsAreRefusedBeforeAStreamIsOpened() throws Exception {
+        startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
+
+        assertThat(sendRequest("/v1/entries?from_position=0", null).statusCode())
+                .isEqualTo(401);
+        assertThat(sendRequest("/v1/entries?from_position=0", token + "0").statusCode())
+                .isEqualTo(401);
+        assertRefusal("/v1/entries", 400, "from_position is missing");
+        assertRefusal("/v1/entries?from_position=-1", 400, "from_position=-1");
+        assertRefusal("/v1/entries?from_position=99999999999999999999", 400, "expected an integer");
+        assertRefusal("/v1/entries?from_ordinal=0", 400, "from_ordinal is unknown");
+        assertRefusal("/v1/entries?from_position=0&from_position=1", 400, "repeated");
+        assertRefusal("/v1/entries?from_position=0&limit=0", 400, "limit=0");
+        assertRefusal("/v1/entries?from_position=0&wait_seconds=61", 400, "wait_seconds=61");
+        assertRefusal("/v1/inbox?from_ordinal=0", 404, "--keyring");
+        assertRefusal("/v1/entries/0", 404, "expected /v1/entries");
+        assertThat(sendRequest("/metrics", null).body()).contains("opened_streams_total{stream=\"entries\"} 0.0");
+    }
+
+    private void startService(FeedLimits limits, int maxResponseBytes) throws Exception {
+        service =
+                new ReaderService(cluster.getContext(), cluster.getReaderCredentials(), null, limits, maxResponseBytes);
+        server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 100);
+        server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
+        token = Files.readString(stateDirectory.resolve("token"));
+    }
+
+    private void assertMatchesSchema(JsonNode document, String schemaName) {
+        JsonNode required = readJson("/openapi.json", 200).at("/components/schemas/" + schemaName + "/required");
+        assertThat(document.fieldNames())
+                .toIterable()
+                .containsExactlyElementsOf(
+                        required.valueStream().map(JsonNode::asText).toList());
+    }
+
+    private void assertRefusal(String path, int expectedStatusCode, String expectedText) {
+        assertThat(readJson(path, expectedStatusCode).get("message").asText()).contains(expectedText);
+    }
+
+    private JsonNode readJson(String path, int expectedStatusCode) {
+        HttpResponse<String> response = sendRequest(path, token);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatusCode);
+        return assertDoesNotThrow(() -> new ObjectMapper().readTree(response.body()));
+    }
+
+    private HttpResponse<String> sendRequest(String path, String bearerToken) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(server.getUrl() + path));
+        if (bearerToken != null) {
+            request.header("Authorization", "Bearer " + bearerToken);
+        }
+        return assertDoesNotThrow(() -> client.send(request.build(), HttpResponse.BodyHandlers.ofString()));
+    }
+}

@@ -65,7 +65,12 @@ public final class FuzzSupport {
                 .toArray(byte[][]::new);
         Bytes signature = Bytes.wrap(new NativeSignatureSchemes().combineShares(new int[] {0, 1, 2}, shares));
         return new CertifiedBlock(
-                new Checkpoint(block.getHeader(), signature), block.batch(), block.entries(), block.tree());
+                new Checkpoint(block.getHeader(), signature),
+                block.batch(),
+                block.records(),
+                block.entries(),
+                block.tree(),
+                block.inboxes());
     }
 
     private static long measureAllocation(Class<? extends Exception> documentedType, ParserCall call) throws Exception {

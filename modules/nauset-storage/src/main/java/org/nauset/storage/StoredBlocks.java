@@ -8,6 +8,7 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.storage.file.StoreTasks;
@@ -48,7 +49,7 @@ final class StoredBlocks implements BlockArchive {
         unindexedBlocks.put(row.height(), block);
         logBlocks.addBlock(row);
         tasks.submitBackground(() -> {
-            logBlocks.addEntries(row.getFileNumber(), block.entries());
+            logBlocks.addPostings(row.getFileNumber(), new BlockRecords.BlockContent(block));
             cache.addBlock(block);
             unindexedBlocks.remove(row.height());
             unindexedBytes.addAndGet(-blockBytes);
@@ -91,6 +92,20 @@ final class StoredBlocks implements BlockArchive {
     @Override
     public long findPositionBySequence(Digest clientId, long sequence) {
         return findPosition(new EntryKey(clientId, false, sequence));
+    }
+
+    @Override
+    public @Nullable InboxSlice readInboxSlice(int memberIndex, long ordinal) {
+        for (CertifiedBlock block : unindexedBlocks.values()) {
+            InboxSlice slice = block.findInboxSlice(memberIndex, ordinal);
+            if (slice != null) {
+                return slice;
+            }
+        }
+        long position = history.getTiers().findPosition(EntryKey.createInboxKey(memberIndex, ordinal));
+        long height = position == NOT_FOUND ? NOT_FOUND : findHeight(position);
+        CertifiedBlock block = height == NOT_FOUND ? null : readBlock(height);
+        return block == null ? null : block.findInboxSlice(memberIndex, ordinal);
     }
 
     @Override

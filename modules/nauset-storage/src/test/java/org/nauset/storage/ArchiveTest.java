@@ -262,6 +262,7 @@ class ArchiveTest extends StoreTestBase {
                     new Checkpoint(block.getHeader(), Bytes.wrap(signature)),
                     block.batch(),
                     block.records(),
+                    block.inboxes().getLengths(),
                     block.entries());
             builder.addRecord(RecordType.WHOLE_BLOCK, writer -> BlockRecords.writeWholeBlock(forged, writer));
         }

@@ -26,6 +26,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -215,6 +216,7 @@ class LogStoreTest {
                         new Checkpoint(header, template.checkpoint().signature()),
                         template.batch(),
                         List.of(),
+                        InboxLengths.NONE,
                         entries));
 
         for (Runnable nextStage : List.<Runnable>of(() -> {}, fixture::syncStore, fixture::restartStore)) {

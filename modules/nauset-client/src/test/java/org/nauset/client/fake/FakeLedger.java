@@ -13,11 +13,12 @@ import java.util.function.LongPredicate;
 import org.nauset.protocol.api.FreshnessProofs;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.DigestTree;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.MerkleTree;
-import org.nauset.protocol.block.NonceTree;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -26,6 +27,7 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
@@ -66,6 +68,8 @@ public final class FakeLedger {
     /** An envelope whose first sequence number matches stays queued. */
     public volatile LongPredicate delayedSequences = sequence -> false;
 
+    final FakeInboxes inboxes;
+
     private final SigningContext context;
     private final SigningKey checkpointKey;
     private final Map<Digest, ClientState> clients = new HashMap<>();
@@ -76,6 +80,7 @@ public final class FakeLedger {
     FakeLedger(Genesis genesis, SigningKey checkpointKey) {
         context = genesis.computeSigningContext();
         this.checkpointKey = checkpointKey;
+        inboxes = new FakeInboxes(genesis.createCommittee().listMemberIndexes());
         format = genesis.createCommittee().getWireFormat();
         genesis.initialClients().forEach(identity -> clients.put(identity.computeId(), new ClientState(identity)));
     }
@@ -150,7 +155,7 @@ public final class FakeLedger {
 
     /** Certifies an empty block with a unit that holds the nonce, also while the cluster is paused. */
     synchronized FreshnessProof proveFreshness(Digest nonce) {
-        NonceTree tree = new NonceTree(List.of(Digest.ZERO, Digest.ZERO, nonce));
+        DigestTree tree = new DigestTree(List.of(Digest.ZERO, Digest.ZERO, nonce));
         Unit unit = SampleUnits.createNonceUnit(tree.getRoot());
         blockTimestampMillis = Instant.now().toEpochMilli() + clockOffsetMillis;
         CertifiedBlock block =
@@ -161,6 +166,8 @@ public final class FakeLedger {
     private CertifiedBlock appendBlock(int firstPosition, List<BatchUnit> batch) {
         List<Entry> added = List.copyOf(entries.subList(firstPosition, entries.size()));
         MerkleTree tree = new MerkleTree(added);
+        BlockInboxes heads =
+                format == WireFormat.V1 ? BlockInboxes.NONE : BlockInboxes.compute(inboxes.copyLengths(), added, tree);
         BlockHeader header = new BlockHeader(
                 format,
                 blocks.size() + 1L,
@@ -173,13 +180,16 @@ public final class FakeLedger {
                 blockTimestampMillis,
                 Digest.ZERO,
                 0,
-                Digest.ZERO,
-                Digest.ZERO);
+                heads.computeRoot(),
+                inboxes.getDirectoryDigest());
         Bytes signature = Bytes.wrap(checkpointKey.sign(Checkpoint.createMessage(context, header.computeDigest())));
-        CertifiedBlock block = new CertifiedBlock(new Checkpoint(header, signature), batch, added, tree);
+        CertifiedBlock block =
+                new CertifiedBlock(new Checkpoint(header, signature), batch, List.of(), added, tree, heads);
         blocks.add(block);
         for (int index = 0; index < added.size(); index++) {
-            clients.get(added.get(index).clientId()).receipts.add(block.createReceipt(index));
+            if (added.get(index).kind() != EntryKind.ENCRYPTION_KEY) {
+                clients.get(added.get(index).clientId()).receipts.add(block.createReceipt(index));
+            }
         }
         return block;
     }
@@ -192,6 +202,9 @@ public final class FakeLedger {
     private ErrorCode applyEnvelope(Envelope envelope) {
         if (envelope.getFormat() != format) {
             return ErrorCode.MALFORMED;
+        }
+        if (envelope.getKind() == EntryKind.ENCRYPTION_KEY) {
+            return publishKey(envelope);
         }
         ClientState client = clients.get(envelope.getClientId());
         if (client != null && client.isRevoked) {
@@ -233,6 +246,23 @@ public final class FakeLedger {
         return null;
     }
 
+    private ErrorCode publishKey(Envelope envelope) {
+        KeyPublication publication = envelope.decodeKeyPublication();
+        long keyCount = inboxes.countKeys(publication.memberIndex());
+        if (envelope.getFirstSequence() == keyCount) {
+            inboxes.addKey(publication);
+            entries.add(Entry.create(
+                    entries.size(),
+                    publication.memberIndex(),
+                    envelope.getClientId(),
+                    keyCount,
+                    envelope,
+                    0,
+                    blockTimestampMillis));
+        }
+        return envelope.getFirstSequence() > keyCount ? ErrorCode.OUT_OF_ORDER : null;
+    }
+
     private void openSession(ClientState client, Envelope envelope) {
         client.sessionId = envelope.decodeOpenedSessionId();
         client.lowestOpenSequence = client.finalSequences.stream()
@@ -245,13 +275,13 @@ public final class FakeLedger {
     }
 
     private void addEntry(ClientState client, Envelope envelope, int index) {
-        entries.add(Entry.create(
+        entries.add(inboxes.deliverEntry(Entry.create(
                 entries.size(),
                 client.identity.memberIndex(),
                 envelope.getClientId(),
                 client.nextOrdinal++,
                 envelope,
                 index,
-                blockTimestampMillis));
+                blockTimestampMillis)));
     }
 }

@@ -45,11 +45,13 @@ import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.api.EpochMetadata;
+import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.VerifyingKey;
@@ -60,6 +62,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.EpochProofs;
@@ -68,15 +71,20 @@ import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetDirectoryRequest;
 import org.nauset.protocol.grpc.GetEpochsRequest;
 import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
+import org.nauset.protocol.grpc.GetInboxHeadRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
+import org.nauset.protocol.grpc.InboxChunk;
+import org.nauset.protocol.grpc.InboxStatus;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.grpc.ProveFreshnessRequest;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
+import org.nauset.protocol.grpc.ReadInboxRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
@@ -140,6 +148,12 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     public volatile boolean ignoresKindInLookups;
 
     public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
+
+    public volatile UnaryOperator<DirectoryPage> directoryFilter = UnaryOperator.identity();
+    public volatile UnaryOperator<InboxStatus> inboxStatusFilter = UnaryOperator.identity();
+
+    /** A slice without entries is not sent. */
+    public volatile UnaryOperator<InboxSlice> inboxFilter = UnaryOperator.identity();
 
     /** Gets each envelope before its admission. */
     public volatile Consumer<Envelope> envelopeListener = envelope -> {};
@@ -348,6 +362,80 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 }
             }
         });
+    }
+
+    @Override
+    public void readInbox(ReadInboxRequest request, StreamObserver<InboxChunk> responses) {
+        int memberIndex = CALLER.get().memberIndex();
+        AtomicLong nextOrdinal = new AtomicLong(request.getFromOrdinal());
+        AtomicInteger blockIndex = new AtomicInteger();
+        addStream(responses, () -> {
+            while (blockIndex.get() < ledger.getBlocks().size()) {
+                CertifiedBlock block = alterBlock(ledger.getBlocks().get(blockIndex.getAndIncrement()));
+                InboxSlice slice = block.findInboxSlice(memberIndex, nextOrdinal.get());
+                if (slice == null) {
+                    continue;
+                }
+                if (block.getHeader().firstPosition() < firstRetainedPosition) {
+                    nextOrdinal.set(Long.MAX_VALUE);
+                    responses.onError(ApiErrors.toException(createPrunedInboxError(memberIndex)));
+                    return;
+                }
+                boolean isFirst = nextOrdinal.getAndSet(slice.getEndOrdinal()) == request.getFromOrdinal();
+                InboxSlice sent = inboxFilter.apply(slice);
+                for (int index = 0; index < sent.entries().size() && !(isFirst && behavior == Behavior.SKIP_FIRST); ) {
+                    InboxChunk chunk = InboxMessages.encodeChunk(sent, index);
+                    responses.onNext(chunk);
+                    index += chunk.getEntryIndexesCount();
+                }
+            }
+        });
+    }
+
+    @Override
+    public void getInboxHead(GetInboxHeadRequest request, StreamObserver<InboxStatus> responses) {
+        int memberIndex = CALLER.get().memberIndex();
+        replyOnce(
+                responses,
+                () -> Optional.of(findNewestBlock()
+                        .map(block -> InboxMessages.encodeStatus(
+                                alterBlock(block).createInboxProof(memberIndex), request.getKnownHeight()))
+                        .map(inboxStatusFilter)
+                        .orElse(InboxStatus.getDefaultInstance())));
+    }
+
+    @Override
+    public void getDirectory(GetDirectoryRequest request, StreamObserver<DirectoryPage> responses) {
+        replyOnce(
+                responses,
+                () -> Optional.of(findNewestBlock()
+                        .map(block -> InboxMessages.encodeDirectoryPage(
+                                alterCheckpoint(block.checkpoint()),
+                                ledger.inboxes.listPublications(
+                                        block.getHeader().directoryDigest()),
+                                request.getKnownVersion()))
+                        .map(directoryFilter)
+                        .orElse(DirectoryPage.getDefaultInstance())));
+    }
+
+    private Optional<CertifiedBlock> findNewestBlock() {
+        int blockCount = behavior == Behavior.CUT_OFF
+                ? cutOffBlockCount
+                : ledger.getBlocks().size();
+        return blockCount == 0
+                ? Optional.empty()
+                : Optional.of(ledger.getBlocks().get(blockCount - 1));
+    }
+
+    private ApiError createPrunedInboxError(int memberIndex) {
+        return ApiErrors.createError(ErrorCode.PRUNED, "test").toBuilder()
+                .setFirstRetainedPosition(firstRetainedPosition)
+                .setFirstRetainedOrdinal(ledger.getBlocks().stream()
+                        .filter(block -> block.getHeader().firstPosition() < firstRetainedPosition)
+                        .mapToLong(block -> block.inboxes().getEndOrdinal(memberIndex))
+                        .max()
+                        .orElseThrow())
+                .build();
     }
 
     @Override
@@ -642,7 +730,13 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                                 Bytes.EMPTY,
                                 entry.attributes()))
                         .toList();
-        return new CertifiedBlock(alterCheckpoint(block.checkpoint()), block.batch(), entries, block.tree());
+        return new CertifiedBlock(
+                alterCheckpoint(block.checkpoint()),
+                block.batch(),
+                block.records(),
+                entries,
+                block.tree(),
+                block.inboxes());
     }
 
     private Checkpoint alterCheckpoint(Checkpoint checkpoint) {

@@ -17,6 +17,7 @@ import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
@@ -37,7 +38,13 @@ final class BlockDraft {
     }
 
     /** The parts of the header that cost time to compute. */
-    record Digests(MerkleTree tree, long payloadBytes, Digest batchDigest, Digest snapshotDigest, Digest inboxRoot) {}
+    record Digests(
+            MerkleTree tree,
+            long payloadBytes,
+            Digest batchDigest,
+            Digest snapshotDigest,
+            BlockInboxes inboxes,
+            Digest inboxRoot) {}
 
     final long height;
     final List<BatchUnit> batch;
@@ -80,12 +87,15 @@ final class BlockDraft {
 
     Digests computeDigests() {
         MerkleTree tree = new MerkleTree(entries);
+        BlockInboxes inboxes =
+                inboxState == null ? BlockInboxes.NONE : BlockInboxes.compute(inboxState.lengths(), entries, tree);
         return new Digests(
                 tree,
                 entries.stream().mapToLong(Entry::getContentBytes).sum(),
                 new Batch(batch, records).computeDigest(),
                 snapshotState.isEmpty() ? Digest.ZERO : Snapshot.computeStateDigest(snapshotState),
-                inboxState == null ? Digest.ZERO : inboxState.computeInboxRoot(entries, tree));
+                inboxes,
+                inboxes.computeRoot());
     }
 
     BlockHeader createHeader(Digest previousDigest, long firstPosition) {
@@ -103,15 +113,17 @@ final class BlockDraft {
                 computed.snapshotDigest(),
                 snapshotState.getLength(),
                 computed.inboxRoot(),
-                inboxState == null ? Digest.ZERO : inboxState.getDirectoryDigest());
+                inboxState == null ? Digest.ZERO : inboxState.directoryDigest());
     }
 
     CertifiedBlock createBlock(Checkpoint checkpoint) {
+        Digests computed = Objects.requireNonNull(digests);
         return new CertifiedBlock(
                 checkpoint,
                 batch,
                 List.copyOf(records),
                 Collections.unmodifiableList(entries),
-                Objects.requireNonNull(digests).tree());
+                computed.tree(),
+                computed.inboxes());
     }
 }

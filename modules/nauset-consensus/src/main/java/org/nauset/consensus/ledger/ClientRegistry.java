@@ -69,6 +69,11 @@ public final class ClientRegistry {
                 .toList();
     }
 
+    /** The key directory as it was at directoryDigest, or null if it never had that digest. */
+    public @Nullable List<KeyPublication> findPublications(Digest directoryDigest) {
+        return directory.findPublications(directoryDigest);
+    }
+
     /** A lower bound on the client's certified entries. It is exact unless one of its entries awaits a checkpoint. */
     public long getMinCertifiedEntryCount(Digest id) {
         ClientRecord client = recordsById.get(id);

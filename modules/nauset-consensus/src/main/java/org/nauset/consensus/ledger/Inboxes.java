@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.envelope.Attributes;
@@ -51,7 +52,8 @@ final class Inboxes {
     }
 
     InboxState copyState() {
-        return new InboxState(memberIndexes, endOrdinals.clone(), directory.getDigest());
+        return new InboxState(
+                InboxLengths.create(memberIndexes, memberIndex -> endOrdinals[memberIndex]), directory.getDigest());
     }
 
     void writeSnapshot(ByteWriter writer) {

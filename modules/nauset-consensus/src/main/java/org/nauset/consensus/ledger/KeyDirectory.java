@@ -13,12 +13,13 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.KeyPublication;
 
-/** Every published encryption key, in final order. The directory's version is their count. Not thread-safe. */
+/** Every published encryption key, in final order. The directory's version is their count. The consensus thread writes it; {@link #findPublications} is thread-safe. */
 final class KeyDirectory {
     /** A protocol rule. It bounds the growth of snapshots, which hold every key. */
     static final int MAX_KEYS_PER_MEMBER_AND_EPOCH = 64;
 
-    private record PublishedKey(int epoch, KeyPublication publication) {}
+    /** @param digest that of the directory that ends with this key */
+    private record PublishedKey(int epoch, KeyPublication publication, Digest digest) {}
 
     /**
      * @param newestVersion the lowest directory version that has the member's newest key
@@ -37,6 +38,9 @@ final class KeyDirectory {
     private final List<PublishedKey> keys = new ArrayList<>();
     private final Map<Integer, MemberKeys> keysByMember = new HashMap<>();
     private Digest digest = DirectoryDigest.INITIAL;
+
+    /** Spares a copy of the directory for each client that asks for the same version. */
+    private List<KeyPublication> lastFound = List.of();
 
     Digest getDigest() {
         return digest;
@@ -59,9 +63,25 @@ final class KeyDirectory {
         return version <= keys.size() && version >= getMemberKeys(memberIndex).minAcceptedVersion();
     }
 
-    void addKey(KeyPublication publication, int epoch) {
-        keys.add(new PublishedKey(epoch, publication));
+    /** The directory as it was at directoryDigest, or null if it never had that digest. */
+    synchronized @Nullable List<KeyPublication> findPublications(Digest directoryDigest) {
+        int version = keys.size();
+        while (version > 0 && !keys.get(version - 1).digest().equals(directoryDigest)) {
+            version--;
+        }
+        if (version == 0 && !directoryDigest.equals(DirectoryDigest.INITIAL)) {
+            return null;
+        }
+        if (lastFound.size() != version) {
+            lastFound =
+                    keys.stream().limit(version).map(PublishedKey::publication).toList();
+        }
+        return lastFound;
+    }
+
+    synchronized void addKey(KeyPublication publication, int epoch) {
         digest = DirectoryDigest.computeNext(digest, publication);
+        keys.add(new PublishedKey(epoch, publication, digest));
         MemberKeys previous = getMemberKeys(publication.memberIndex());
         boolean acceptsPreviousKey = previous.keyCount() > 0 && !publication.retiresPrevious();
         keysByMember.put(
@@ -78,7 +98,8 @@ final class KeyDirectory {
         writer.writeList(keys, (key, output) -> key.publication().write(output.writeInt(key.epoch())));
     }
 
-    void readSnapshot(ByteReader reader) {
+    synchronized void readSnapshot(ByteReader reader) {
+        lastFound = List.of();
         keys.clear();
         keysByMember.clear();
         digest = DirectoryDigest.INITIAL;

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -22,21 +24,35 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
     /** A change has a few records per validator, and ends its epoch. An unsigned one decodes to nine times its size. */
     private static final int MAX_RECORD_COUNT = 16 * Genesis.MAX_VALIDATOR_COUNT;
 
-    /** @param batch empty unless firstEntryIndex is 0; likewise records */
+    /** @param batch empty unless firstEntryIndex is 0; likewise records and inboxLengths */
     public record Part(
             Checkpoint checkpoint,
             List<BatchUnit> batch,
             List<ControlRecord> records,
+            InboxLengths inboxLengths,
             int firstEntryIndex,
             List<Entry> entries) {
-        /** A part without control records. */
+        /** The whole block. */
+        public Part(CertifiedBlock block) {
+            this(
+                    block.checkpoint(),
+                    block.batch(),
+                    block.records(),
+                    block.inboxes().getLengths(),
+                    0,
+                    block.entries());
+        }
+
+        /** A part without control records and inboxes. */
         public Part(Checkpoint checkpoint, List<BatchUnit> batch, int firstEntryIndex, List<Entry> entries) {
-            this(checkpoint, batch, List.of(), firstEntryIndex, entries);
+            this(checkpoint, batch, List.of(), InboxLengths.NONE, firstEntryIndex, entries);
         }
 
         static Part read(ByteReader reader) {
             Checkpoint checkpoint = Checkpoint.read(reader);
             Batch batch = Batch.read(reader, MAX_RECORD_COUNT);
+            InboxLengths inboxLengths =
+                    InboxLengths.read(reader, checkpoint.header().format());
             int firstEntryIndex =
                     reader.readCount("firstEntryIndex", checkpoint.header().entryCount());
             int entryCount = reader.readCount("entryCount", checkpoint.header().entryCount() - firstEntryIndex);
@@ -44,12 +60,13 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
             for (int index = firstEntryIndex; index < firstEntryIndex + entryCount; index++) {
                 entries.add(Entry.read(reader, checkpoint.header().firstPosition() + index));
             }
-            return new Part(checkpoint, batch.units(), batch.records(), firstEntryIndex, entries);
+            return new Part(checkpoint, batch.units(), batch.records(), inboxLengths, firstEntryIndex, entries);
         }
 
         void write(ByteWriter writer) {
             checkpoint.write(writer);
             new Batch(batch, records).write(writer);
+            inboxLengths.write(writer, checkpoint.header().format());
             writer.writeInt(firstEntryIndex).writeList(entries, Entry::write);
         }
     }
@@ -75,6 +92,7 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
     /** An upper bound on the encoded size of a part, or of a whole block. */
     public static long estimatePartBytes(List<BatchUnit> batch, List<Entry> entries) {
         return PART_OVERHEAD_BYTES
+                + InboxLengths.MAX_ENCODED_BYTES
                 + (long) MAX_BATCH_UNIT_BYTES * batch.size()
                 + entries.stream().mapToLong(Entry::getEncodedBytes).sum();
     }

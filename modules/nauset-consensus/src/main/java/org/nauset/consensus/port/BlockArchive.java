@@ -3,6 +3,7 @@ package org.nauset.consensus.port;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;
 
@@ -31,6 +32,10 @@ public interface BlockArchive {
 
     /** The position of the stored instruction or cancellation with this sequence number, or NOT_FOUND. */
     long findPositionBySequence(Digest clientId, long sequence);
+
+    /** What the stored block that holds this ordinal adds to the member's inbox, or null. */
+    @Nullable
+    InboxSlice readInboxSlice(int memberIndex, long ordinal);
 
     /** The heights that can be read now. After a wipe, the archive's may exceed the certified height. Does not block. */
     LongRanges getStoredHeights();

@@ -70,7 +70,8 @@ final class BlockDownload extends Download {
             // The certified header bounds what the further replies may add.
             verifyCheckpoint(cluster, part.checkpoint(), firstHeight);
             CertifiedBlock.verifyBatch(part.checkpoint().header(), new Batch(part.batch(), part.records()));
-            partialBlock = new BlockReply.Part(part.checkpoint(), part.batch(), part.records(), 0, new ArrayList<>());
+            partialBlock = new BlockReply.Part(
+                    part.checkpoint(), part.batch(), part.records(), part.inboxLengths(), 0, new ArrayList<>());
         }
         long partBytes = 0;
         for (Entry entry : part.entries()) {
@@ -99,6 +100,7 @@ final class BlockDownload extends Download {
     }
 
     private static CertifiedBlock verifyContent(BlockReply.Part part) {
-        return CertifiedBlock.verifyContent(part.checkpoint(), part.batch(), part.records(), part.entries());
+        return CertifiedBlock.verifyContent(
+                part.checkpoint(), part.batch(), part.records(), part.inboxLengths(), part.entries());
     }
 }

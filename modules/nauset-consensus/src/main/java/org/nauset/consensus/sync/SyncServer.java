@@ -17,6 +17,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.encoding.Bytes;
 
 /** Answers block and snapshot requests on workers: one waiting request per peer, within a shared budget. */
@@ -166,6 +167,7 @@ public final class SyncServer {
                 block.checkpoint(),
                 firstEntryIndex == 0 ? block.batch() : List.of(),
                 firstEntryIndex == 0 ? block.records() : List.of(),
+                firstEntryIndex == 0 ? block.inboxes().getLengths() : InboxLengths.NONE,
                 firstEntryIndex,
                 block.entries().subList(firstEntryIndex, endIndex));
     }

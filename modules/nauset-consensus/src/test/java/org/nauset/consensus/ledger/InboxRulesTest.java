@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.DirectoryDigest;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.InboxHead;
@@ -54,7 +55,7 @@ class InboxRulesTest {
         Digest expectedDigest = DirectoryDigest.computeNext(
                 DirectoryDigest.computeNext(Digest.ZERO, first.decodeKeyPublication()), second.decodeKeyPublication());
         assertThat(state.createReplicas())
-                .extracting(replica -> replica.ledger.copyInboxState().getDirectoryDigest())
+                .extracting(replica -> replica.ledger.copyInboxState().directoryDigest())
                 .containsOnly(expectedDigest);
     }
 
@@ -183,7 +184,8 @@ class InboxRulesTest {
     }
 
     private static Digest computeRoot(TestLedgerState replica, List<Entry> entries) {
-        return replica.ledger.copyInboxState().computeInboxRoot(entries, new MerkleTree(entries));
+        return BlockInboxes.compute(replica.ledger.copyInboxState().lengths(), entries, new MerkleTree(entries))
+                .computeRoot();
     }
 
     private static InboxHead createHead(int memberIndex, long endOrdinal, Entry... entries) {

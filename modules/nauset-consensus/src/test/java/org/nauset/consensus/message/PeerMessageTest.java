@@ -11,6 +11,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.control.CancelRecord;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.encoding.Bytes;
@@ -96,6 +97,7 @@ class PeerMessageTest {
                 new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])),
                 List.of(),
                 Collections.nCopies(5000, new CancelRecord(0, Signatures.NONE)),
+                InboxLengths.NONE,
                 0,
                 List.of());
 

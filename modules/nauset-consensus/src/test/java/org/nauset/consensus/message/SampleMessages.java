@@ -138,6 +138,8 @@ public final class SampleMessages {
         return new BlockReply.Part(
                 block.checkpoint(),
                 block.batch(),
+                block.records(),
+                block.inboxes().getLengths(),
                 firstEntryIndex,
                 block.entries().subList(firstEntryIndex, 3));
     }

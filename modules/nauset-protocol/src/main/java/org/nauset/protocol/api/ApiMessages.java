@@ -109,7 +109,10 @@ public final class ApiMessages {
 
     /** The end, exclusive, of the chunk that starts at firstIndex. It holds at least one entry if any remains. */
     public static int findChunkEnd(CertifiedBlock block, int firstIndex) {
-        List<Entry> entries = block.entries();
+        return findChunkEnd(block.entries(), firstIndex);
+    }
+
+    static int findChunkEnd(List<Entry> entries, int firstIndex) {
         int endIndex = firstIndex;
         for (long sizeBytes = 0; endIndex < entries.size(); endIndex++) {
             sizeBytes += entries.get(endIndex).getEncodedBytes();
@@ -122,11 +125,8 @@ public final class ApiMessages {
 
     /** Encodes the entries from firstIndex to endIndex, exclusive; the chunk at index 0 carries the checkpoint. */
     public static EntryChunk encodeChunk(CertifiedBlock block, int firstIndex, int endIndex) {
-        List<Entry> entries = block.entries().subList(firstIndex, endIndex);
-        ByteWriter writer =
-                new ByteWriter(entries.stream().mapToInt(Entry::getEncodedBytes).sum());
-        entries.forEach(entry -> entry.write(writer));
-        EntryChunk.Builder chunk = EntryChunk.newBuilder().setEntries(toByteString(writer.toBytes()));
+        EntryChunk.Builder chunk =
+                EntryChunk.newBuilder().setEntries(encodeEntries(block.entries().subList(firstIndex, endIndex)));
         if (firstIndex == 0) {
             chunk.setCheckpoint(toByteString(block.checkpoint().encode()));
         }
@@ -141,6 +141,13 @@ public final class ApiMessages {
             entries.add(Entry.read(reader, firstPosition + entries.size()));
         }
         return entries;
+    }
+
+    static ByteString encodeEntries(List<Entry> entries) {
+        ByteWriter writer =
+                new ByteWriter(entries.stream().mapToInt(Entry::getEncodedBytes).sum());
+        entries.forEach(entry -> entry.write(writer));
+        return toByteString(writer.toBytes());
     }
 
     private static EnvelopeResult.Builder describeEnvelope(Envelope envelope) {

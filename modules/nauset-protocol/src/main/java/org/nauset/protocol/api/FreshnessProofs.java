@@ -3,8 +3,8 @@ package org.nauset.protocol.api;
 import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.DigestTree;
 import org.nauset.protocol.block.MerkleTree;
-import org.nauset.protocol.block.NonceTree;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -31,10 +31,10 @@ public final class FreshnessProofs {
                 .build();
     }
 
-    public static FreshnessProof createProof(FreshnessProof sharedPart, NonceTree tree, int nonceIndex) {
+    public static FreshnessProof createProof(FreshnessProof sharedPart, DigestTree tree, int nonceIndex) {
         return sharedPart.toBuilder()
                 .setNonceIndex(nonceIndex)
-                .setNonceCount(tree.getNonceCount())
+                .setNonceCount(tree.getLeafCount())
                 .setMerklePath(ApiMessages.toByteString(tree.getPath(nonceIndex)))
                 .build();
     }

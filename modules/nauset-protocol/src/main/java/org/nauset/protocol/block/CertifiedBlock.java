@@ -1,6 +1,8 @@
 package org.nauset.protocol.block;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.MalformedException;
 
@@ -10,10 +12,11 @@ public record CertifiedBlock(
         List<BatchUnit> batch,
         List<ControlRecord> records,
         List<Entry> entries,
-        MerkleTree tree) {
-    /** A block without control records. */
+        MerkleTree tree,
+        BlockInboxes inboxes) {
+    /** A block without control records and inboxes. */
     public CertifiedBlock(Checkpoint checkpoint, List<BatchUnit> batch, List<Entry> entries, MerkleTree tree) {
-        this(checkpoint, batch, List.of(), entries, tree);
+        this(checkpoint, batch, List.of(), entries, tree, BlockInboxes.NONE);
     }
 
     /**
@@ -22,10 +25,20 @@ public record CertifiedBlock(
      * @throws MalformedException if they differ
      */
     public static CertifiedBlock verifyContent(
-            Checkpoint checkpoint, List<BatchUnit> batch, List<ControlRecord> records, List<Entry> entries) {
+            Checkpoint checkpoint,
+            List<BatchUnit> batch,
+            List<ControlRecord> records,
+            InboxLengths inboxLengths,
+            List<Entry> entries) {
         BlockHeader header = checkpoint.header();
         verifyBatch(header, new Batch(batch, records));
-        return new CertifiedBlock(checkpoint, batch, records, entries, verifyEntries(header, entries));
+        MerkleTree tree = verifyEntries(header, entries);
+        BlockInboxes inboxes = BlockInboxes.compute(inboxLengths, entries, tree);
+        if (!inboxes.computeRoot().equals(header.inboxRoot())) {
+            throw new MalformedException(
+                    "inbox lengths at height=" + header.height() + " differ from their checkpoint");
+        }
+        return new CertifiedBlock(checkpoint, batch, records, entries, tree, inboxes);
     }
 
     /** @throws MalformedException unless batch is that of header */
@@ -50,6 +63,21 @@ public record CertifiedBlock(
 
     public long getHeight() {
         return checkpoint.header().height();
+    }
+
+    /** Returns null if the block has inboxes, but none for the member. */
+    public @Nullable InboxProof createInboxProof(int memberIndex) {
+        return InboxProof.create(checkpoint, inboxes.getHeads(), memberIndex);
+    }
+
+    /** Returns null unless the block holds that ordinal of the member's inbox. */
+    public @Nullable InboxSlice findInboxSlice(int memberIndex, long ordinal) {
+        if (ordinal < inboxes.getFirstOrdinal(memberIndex) || ordinal >= inboxes.getEndOrdinal(memberIndex)) {
+            return null;
+        }
+        return new InboxSlice(
+                Objects.requireNonNull(createInboxProof(memberIndex)),
+                inboxes.getEntryIndexes(memberIndex).stream().map(entries::get).toList());
     }
 
     public Receipt createReceipt(int entryIndex) {

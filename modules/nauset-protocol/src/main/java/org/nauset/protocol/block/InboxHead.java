@@ -20,9 +20,11 @@ public record InboxHead(int memberIndex, long endOrdinal, Digest entriesDigest) 
 
     /** @param heads one per member of the block's committee, by ascending member index */
     public static Digest computeRoot(List<InboxHead> heads) {
-        ByteWriter digests = new ByteWriter(heads.size() * Digest.SIZE_BYTES);
-        heads.forEach(head -> digests.writeDigest(head.computeDigest()));
-        return MerkleTree.appendLevels(digests.toBytes(), new ByteWriter(2 * digests.getLength()));
+        return heads.isEmpty() ? Digest.ZERO : buildTree(heads).getRoot();
+    }
+
+    static DigestTree buildTree(List<InboxHead> heads) {
+        return new DigestTree(heads.stream().map(InboxHead::computeDigest).toList());
     }
 
     public Digest computeDigest() {

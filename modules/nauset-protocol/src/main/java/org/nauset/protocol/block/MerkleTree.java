@@ -122,7 +122,7 @@ public final class MerkleTree {
     }
 
     /** Writes each level above the concatenated leafDigests, and returns the root. */
-    static Digest appendLevels(Bytes leafDigests, ByteWriter writer) {
+    private static Digest appendLevels(Bytes leafDigests, ByteWriter writer) {
         Bytes level = leafDigests;
         while (level.getLength() > Digest.SIZE_BYTES) {
             level = appendParentLevel(level, writer);

@@ -14,8 +14,8 @@ import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.DigestTree;
 import org.nauset.protocol.block.MerkleTree;
-import org.nauset.protocol.block.NonceTree;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
@@ -63,7 +63,7 @@ class FreshnessProofsTest {
     }
 
     private static FreshnessProof createProof(List<Digest> nonces, int nonceIndex) {
-        NonceTree tree = new NonceTree(nonces);
+        DigestTree tree = new DigestTree(nonces);
         Unit unit = SampleUnits.createNonceUnit(tree.getRoot());
         List<BatchUnit> batch = List.of(new BatchUnit(unit.getReference(), 0, new BitSet()));
         MerkleTree entries = new MerkleTree(List.of());

@@ -65,17 +65,31 @@ class ReceiptTest {
         List<Entry> entries = block.entries();
         List<BatchUnit> otherBatch = List.of(new BatchUnit(samples.createReference(), 0, new BitSet()));
 
-        assertThat(CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), List.of(), entries)
+        assertThat(CertifiedBlock.verifyContent(
+                                block.checkpoint(),
+                                block.batch(),
+                                List.of(),
+                                block.inboxes().getLengths(),
+                                entries)
                         .entries())
                 .isEqualTo(entries);
-        assertThatThrownBy(() -> CertifiedBlock.verifyContent(block.checkpoint(), otherBatch, List.of(), entries))
+        assertThatThrownBy(() -> CertifiedBlock.verifyContent(
+                        block.checkpoint(),
+                        otherBatch,
+                        List.of(),
+                        block.inboxes().getLengths(),
+                        entries))
                 .hasMessageContaining("batch at height=");
         for (List<Entry> altered : List.of(
                 Lists.reverse(entries),
                 entries.subList(0, 2),
                 List.of(entries.get(0), entries.get(1), entries.get(2), entries.get(2)))) {
-            assertThatThrownBy(
-                            () -> CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), List.of(), altered))
+            assertThatThrownBy(() -> CertifiedBlock.verifyContent(
+                            block.checkpoint(),
+                            block.batch(),
+                            List.of(),
+                            block.inboxes().getLengths(),
+                            altered))
                     .hasMessageContaining("entries at height=");
         }
     }

@@ -12,9 +12,11 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
@@ -219,7 +221,15 @@ public final class SampleValues {
                 .toList();
         List<BatchUnit> batch = createBatch();
         MerkleTree tree = new MerkleTree(entries);
+        List<Integer> memberIndexes = entries.stream()
+                .flatMap(entry -> entry.attributes().getRecipients().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        BlockInboxes inboxes =
+                BlockInboxes.compute(InboxLengths.create(memberIndexes, index -> entryCount + index), entries, tree);
         BlockHeader header = new BlockHeader(
+                WireFormat.NEWEST,
                 createCounter(),
                 createDigest(),
                 firstPosition,
@@ -229,8 +239,15 @@ public final class SampleValues {
                 BatchUnit.computeBatchDigest(batch),
                 createCounter(),
                 createDigest(),
-                random.nextInt(1000));
+                random.nextInt(1000),
+                inboxes.computeRoot(),
+                Digest.ZERO);
         return new CertifiedBlock(
-                new Checkpoint(header, createBytes(Checkpoint.SIGNATURE_BYTES)), batch, entries, tree);
+                new Checkpoint(header, createBytes(Checkpoint.SIGNATURE_BYTES)),
+                batch,
+                List.of(),
+                entries,
+                tree,
+                inboxes);
     }
 }

@@ -3,6 +3,7 @@ package org.nauset.simulator.adversary;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.PeerMessage;
@@ -12,6 +13,7 @@ import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -69,8 +71,18 @@ final class FalseResponseBehavior implements ByzantineBehavior {
         };
     }
 
-    /** Alters the entries under the real checkpoint, or makes a matching header that has no valid signature. */
+    /** Alters the inbox lengths or the entries under the real checkpoint, or makes a matching header that has no valid signature. */
     private BlockReply.Part falsifyPart(BlockReply.Part part) {
+        InboxLengths lengths = part.inboxLengths();
+        if (lengths.getHeadCount() > 0 && part.checkpoint().header().height() % 3 == 0) {
+            InboxLengths raisedLengths = InboxLengths.create(
+                    IntStream.range(0, lengths.getHeadCount())
+                            .mapToObj(lengths::getMemberIndex)
+                            .toList(),
+                    memberIndex -> lengths.getEndOrdinal(lengths.findHeadIndex(memberIndex)) + 1);
+            return new BlockReply.Part(
+                    part.checkpoint(), part.batch(), part.records(), raisedLengths, 0, part.entries());
+        }
         List<Entry> entries = part.entries().stream()
                 .map(entry -> new Entry(
                         entry.format(),
@@ -85,7 +97,12 @@ final class FalseResponseBehavior implements ByzantineBehavior {
                 .toList();
         if (context.random().nextBoolean()) {
             return new BlockReply.Part(
-                    part.checkpoint(), entries.isEmpty() ? List.of() : part.batch(), part.firstEntryIndex(), entries);
+                    part.checkpoint(),
+                    entries.isEmpty() ? List.of() : part.batch(),
+                    List.of(),
+                    part.inboxLengths(),
+                    part.firstEntryIndex(),
+                    entries);
         }
         BlockHeader real = part.checkpoint().header();
         BlockHeader header = new BlockHeader(
@@ -102,6 +119,12 @@ final class FalseResponseBehavior implements ByzantineBehavior {
                 real.snapshotBytes(),
                 real.inboxRoot(),
                 real.directoryDigest());
-        return new BlockReply.Part(new Checkpoint(header, part.checkpoint().signature()), part.batch(), 0, entries);
+        return new BlockReply.Part(
+                new Checkpoint(header, part.checkpoint().signature()),
+                part.batch(),
+                List.of(),
+                part.inboxLengths(),
+                0,
+                entries);
     }
 }

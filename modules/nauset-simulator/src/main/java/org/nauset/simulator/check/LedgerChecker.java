@@ -154,7 +154,12 @@ public final class LedgerChecker {
     /** Checks that the block's content is what its header commits to. */
     static void checkBlockContent(CertifiedBlock block) {
         try {
-            CertifiedBlock.verifyContent(block.checkpoint(), block.batch(), block.records(), block.entries());
+            CertifiedBlock.verifyContent(
+                    block.checkpoint(),
+                    block.batch(),
+                    block.records(),
+                    block.inboxes().getLengths(),
+                    block.entries());
         } catch (MalformedException exception) {
             throw new InvariantViolation("valid_block", exception.toString(), exception);
         }

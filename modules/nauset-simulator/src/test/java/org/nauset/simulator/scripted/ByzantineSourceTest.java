@@ -119,7 +119,7 @@ class ByzantineSourceTest {
             if (peer == 0 && message instanceof BlockRequest request) {
                 CertifiedBlock block = archive.readBlock(request.firstHeight());
                 if (block != null) {
-                    BlockReply.Part part = new BlockReply.Part(block.checkpoint(), block.batch(), 0, block.entries());
+                    BlockReply.Part part = new BlockReply.Part(block);
                     source.network.send(0, new BlockReply(request.requestId(), List.of(part)));
                 }
             } else if (peer == 0 && message instanceof SnapshotRequest request) {
@@ -347,7 +347,7 @@ class ByzantineSourceTest {
     private static BlockReply.Part falsifyBlock(CertifiedBlock block, SourceLie lie, Digest gatewayId) {
         BlockHeader real = block.getHeader();
         if (lie == SourceLie.OTHER_HEIGHT) {
-            return new BlockReply.Part(block.checkpoint(), block.batch(), 0, block.entries());
+            return new BlockReply.Part(block);
         }
         int entryCount = lie == SourceLie.UNSIGNED_HEADER ? 1 : real.entryCount();
         List<Entry> entries = LongStream.range(real.firstPosition(), real.firstPosition() + entryCount)
@@ -356,7 +356,13 @@ class ByzantineSourceTest {
                 .toList();
         if (lie != SourceLie.UNSIGNED_HEADER) {
             // An empty block has only its batch to alter.
-            return new BlockReply.Part(block.checkpoint(), entries.isEmpty() ? List.of() : block.batch(), 0, entries);
+            return new BlockReply.Part(
+                    block.checkpoint(),
+                    entries.isEmpty() ? List.of() : block.batch(),
+                    block.records(),
+                    block.inboxes().getLengths(),
+                    0,
+                    entries);
         }
         BlockHeader header = new BlockHeader(
                 real.height(),

@@ -189,7 +189,7 @@ class ConflictingChainTest {
                             0, new SnapshotReply(request.requestId(), snapshot.checkpoint(), snapshot.state()));
                 } else if (message instanceof BlockRequest request && servesBlocks.getAsBoolean()) {
                     CertifiedBlock block = archive.readBlock(request.firstHeight());
-                    BlockReply.Part part = new BlockReply.Part(block.checkpoint(), block.batch(), 0, block.entries());
+                    BlockReply.Part part = new BlockReply.Part(block);
                     source.network.send(0, new BlockReply(request.requestId(), List.of(part)));
                 }
             });

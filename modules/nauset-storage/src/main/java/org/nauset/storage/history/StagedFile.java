@@ -70,7 +70,7 @@ final class StagedFile implements Closeable {
                 RecordType.WHOLE_BLOCK, block.estimateBytes(), writer -> BlockRecords.writeWholeBlock(block, writer));
         BlockRecords.verifyRecord(
                 new LogCursor(files), row, records.scanValidRecord(Locations.getOffset(row.location())));
-        postings.addEntries(block.entries());
+        postings.addBlock(block);
         isAscending &= row.height() > heights.getLast();
         heights = heights.unite(LongRanges.of(row.height()));
         rows.put(row.height(), row);

@@ -10,11 +10,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
-import org.nauset.protocol.block.Entry;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.log.BlockReader;
 import org.nauset.storage.log.BlockRecords;
+import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.LogCursor;
@@ -99,8 +99,8 @@ public final class LogBlocks implements BlockSource {
         getSegment(row.getFileNumber()).addRows(List.of(row));
     }
 
-    public void addEntries(long segment, List<Entry> entries) {
-        getSegment(segment).postings.addEntries(entries);
+    public void addPostings(long segment, BlockContent block) {
+        getSegment(segment).postings.addBlock(block);
     }
 
     /** Writes the index of a sealed, durable segment. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.StoreFiles;
@@ -20,14 +21,18 @@ import org.nauset.storage.log.LogCursor;
 public final class MemoryRun {
     private final Map<Digest, List<PostingChunk>> chunksByClient = new LinkedHashMap<>();
 
-    public synchronized void addEntries(List<Entry> entries) {
-        for (Entry entry : entries) {
-            List<PostingChunk> chunks =
-                    chunksByClient.computeIfAbsent(entry.clientId(), clientId -> new ArrayList<>(1));
-            if (chunks.isEmpty() || chunks.getLast().isFull()) {
-                chunks.add(new PostingChunk(entry.clientId()));
+    public synchronized void addBlock(BlockContent block) {
+        for (Entry entry : block.entries()) {
+            addPosting(entry.clientId(), entry.position(), entry.ordinal(), EntryKey.getIndexedSequence(entry));
+        }
+        InboxLengths lengths = block.inboxLengths();
+        int[][] entryIndexes = lengths.routeEntries(block.entries());
+        for (int headIndex = 0; headIndex < entryIndexes.length; headIndex++) {
+            long ordinal = lengths.getEndOrdinal(headIndex) - entryIndexes[headIndex].length;
+            Digest inboxId = EntryKey.computeInboxId(lengths.getMemberIndex(headIndex));
+            for (int entryIndex : entryIndexes[headIndex]) {
+                addPosting(inboxId, block.entries().get(entryIndex).position(), ordinal++, EntryKey.NO_SEQUENCE);
             }
-            chunks.getLast().addEntry(entry);
         }
     }
 
@@ -38,7 +43,7 @@ public final class MemoryRun {
         try (LogCursor cursor = new LogCursor(files)) {
             for (BlockRow row : table.blocks()) {
                 try {
-                    addEntries(reader.readRow(cursor, row).entries());
+                    addBlock(reader.readRow(cursor, row));
                     readableRows.add(row);
                 } catch (DamageException damage) {
                     // The block is missing from the result, which is how the store records its loss.
@@ -60,8 +65,16 @@ public final class MemoryRun {
         return BlockArchive.NOT_FOUND;
     }
 
-    /** Call it only after the last {@link #addEntries}. */
+    /** Call it only after the last {@link #addBlock}. */
     synchronized List<PostingChunk> getChunks() {
         return chunksByClient.values().stream().flatMap(List::stream).toList();
+    }
+
+    private void addPosting(Digest clientId, long position, long ordinal, long sequence) {
+        List<PostingChunk> chunks = chunksByClient.computeIfAbsent(clientId, _ -> new ArrayList<>(1));
+        if (chunks.isEmpty() || chunks.getLast().isFull()) {
+            chunks.add(new PostingChunk(clientId));
+        }
+        chunks.getLast().addPosting(position, ordinal, sequence);
     }
 }

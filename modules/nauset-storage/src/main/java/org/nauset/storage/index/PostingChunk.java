@@ -1,7 +1,6 @@
 package org.nauset.storage.index;
 
 import org.nauset.consensus.port.BlockArchive;
-import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -45,14 +44,13 @@ final class PostingChunk {
         return BlockArchive.NOT_FOUND;
     }
 
-    void addEntry(Entry entry) {
-        long sequence = EntryKey.getIndexedSequence(entry);
-        Varints.writeVarint(postings, entry.position() - lastPosition);
-        Varints.writeVarint(postings, entry.ordinal() - lastOrdinal);
+    void addPosting(long position, long ordinal, long sequence) {
+        Varints.writeVarint(postings, position - lastPosition);
+        Varints.writeVarint(postings, ordinal - lastOrdinal);
         Varints.writeVarint(postings, sequence - lastSequence);
         postingCount++;
-        lastPosition = entry.position();
-        lastOrdinal = entry.ordinal();
+        lastPosition = position;
+        lastOrdinal = ordinal;
         lastSequence = sequence;
         minOrdinal = Math.min(minOrdinal, lastOrdinal);
         maxOrdinal = Math.max(maxOrdinal, lastOrdinal);

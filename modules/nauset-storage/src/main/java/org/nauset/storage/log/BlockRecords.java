@@ -15,6 +15,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -32,16 +33,25 @@ import org.nauset.storage.file.StoredRecord;
 import org.nauset.storage.file.Varints;
 
 /**
- * The bodies of block records. Both kinds hold the checkpoint, the entry sources and the batch. A whole block has no
+ * The bodies of block records. Both kinds hold the checkpoint, the entry sources, the batch and, from protocol version 4 on, the inboxes' lengths. A whole block has no
  * sources and continues with its entries; a built block continues with what its units lack: each entry's member
  * index and ordinal, and from protocol version 4 on its kind and any session start. After epoch 0, the rules for parsing its units precede those.
  */
 public final class BlockRecords {
     /** A decoded block whose content has not been compared with its checkpoint. */
     public record BlockContent(
-            Checkpoint checkpoint, List<BatchUnit> batch, List<ControlRecord> records, List<Entry> entries) {
+            Checkpoint checkpoint,
+            List<BatchUnit> batch,
+            List<ControlRecord> records,
+            InboxLengths inboxLengths,
+            List<Entry> entries) {
         public BlockContent(CertifiedBlock block) {
-            this(block.checkpoint(), block.batch(), block.records(), block.entries());
+            this(
+                    block.checkpoint(),
+                    block.batch(),
+                    block.records(),
+                    block.inboxes().getLengths(),
+                    block.entries());
         }
 
         public long getHeight() {
@@ -57,7 +67,7 @@ public final class BlockRecords {
     }
 
     /** Buffer estimates; a longer body only costs a copy. */
-    private static final int FIXED_BYTES = 512;
+    private static final int FIXED_BYTES = 512 + InboxLengths.MAX_ENCODED_BYTES;
 
     private static final int BYTES_PER_UNIT = 128;
     private static final int BYTES_PER_BUILT_ENTRY = 8;
@@ -111,7 +121,11 @@ public final class BlockRecords {
         return runDecoder(cursor, row, () -> {
             BlockContent content = decodeContent(cursor, row, record);
             return CertifiedBlock.verifyContent(
-                    content.checkpoint(), content.batch(), content.records(), content.entries());
+                    content.checkpoint(),
+                    content.batch(),
+                    content.records(),
+                    content.inboxLengths(),
+                    content.entries());
         });
     }
 
@@ -166,6 +180,8 @@ public final class BlockRecords {
         Checkpoint checkpoint = Checkpoint.read(reader);
         List<EntrySource> sources = readSources(reader);
         Batch batch = Batch.read(reader);
+        InboxLengths inboxLengths =
+                InboxLengths.read(reader, checkpoint.header().format());
         EpochRules rules = record.getType() == RecordType.EPOCH_BLOCK
                 ? EpochRules.read(reader)
                 : EpochRules.createImplied(cursor.getParameters());
@@ -194,7 +210,8 @@ public final class BlockRecords {
                 }
             }
         }
-        return new BlockContent(checkpoint, batch.units(), batch.records(), Collections.unmodifiableList(entries));
+        return new BlockContent(
+                checkpoint, batch.units(), batch.records(), inboxLengths, Collections.unmodifiableList(entries));
     }
 
     /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */
@@ -243,6 +260,7 @@ public final class BlockRecords {
                 sources,
                 (source, output) -> output.writeLong(source.unitLocation()).writeBitSet(source.includedInstructions()));
         new Batch(block.batch(), block.records()).write(writer);
+        block.inboxLengths().write(writer, block.checkpoint().header().format());
     }
 
     private static List<EntrySource> readSources(ByteReader reader) {

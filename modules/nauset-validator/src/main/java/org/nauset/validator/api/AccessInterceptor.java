@@ -49,6 +49,11 @@ final class AccessInterceptor implements ServerInterceptor {
             Map.entry(
                     "ReadEntries",
                     new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
+            Map.entry(
+                    "ReadInbox",
+                    new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
+            Map.entry("GetInboxHead", new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.QUERIES)),
+            Map.entry("GetDirectory", STATUS_QUERY),
             Map.entry("GetGateway", HISTORY_QUERY),
             Map.entry("ListClients", HISTORY_QUERY),
             Map.entry("FindReceipt", HISTORY_QUERY),

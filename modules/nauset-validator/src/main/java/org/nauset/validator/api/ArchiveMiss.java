@@ -2,6 +2,7 @@ package org.nauset.validator.api;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
@@ -38,25 +39,36 @@ final class ArchiveMiss {
         if (position < archive.getFirstRetainedPosition()) {
             return createPrunedError(archive);
         }
-        List<LongRanges.Range> gaps = archive.getAbandonedHeights().listRanges();
-        int lowIndex = 0;
-        int highIndex = gaps.size() - 1;
-        while (lowIndex <= highIndex) {
-            int index = (lowIndex + highIndex) >>> 1;
-            LongRanges.Range gap = gaps.get(index);
-            CertifiedBlock earlier = archive.readBlock(gap.first() - 1);
-            CertifiedBlock later = archive.readBlock(gap.last() + 1);
-            if (later != null && position >= later.getHeader().firstPosition()) {
-                lowIndex = index + 1;
-            } else if (later != null
-                    && earlier != null
-                    && position >= earlier.getHeader().getEndPosition()) {
-                return createAbandonedError(later.getHeader().firstPosition());
-            } else {
-                highIndex = index - 1;
-            }
-        }
-        return createMissingError(archive, "position=" + position);
+        CertifiedBlock later = findBlockAfterGap(
+                archive,
+                position,
+                block -> block.getHeader().firstPosition(),
+                block -> block.getHeader().getEndPosition());
+        return later == null
+                ? createMissingError(archive, "position=" + position)
+                : createAbandonedError(later.getHeader().firstPosition());
+    }
+
+    /** Returns null unless the first retained block proves that retention has deleted the ordinal of the member's inbox. */
+    static @Nullable ApiError findPrunedOrdinalError(BlockArchive archive, int memberIndex, long ordinal) {
+        CertifiedBlock first =
+                archive.getFirstRetainedPosition() == 0 ? null : archive.readBlock(archive.getFirstRetainedHeight());
+        return first == null || ordinal >= first.inboxes().getFirstOrdinal(memberIndex)
+                ? null
+                : createPrunedOrdinalError(first, memberIndex, "retention has deleted the inbox's entries");
+    }
+
+    /** For a final ordinal of the member's inbox that no readable block holds, and that retention has not deleted. */
+    static ApiError createOrdinalError(BlockArchive archive, int memberIndex, long ordinal) {
+        CertifiedBlock later = findBlockAfterGap(
+                archive,
+                ordinal,
+                block -> block.inboxes().getFirstOrdinal(memberIndex),
+                block -> block.inboxes().getEndOrdinal(memberIndex));
+        return later == null
+                ? createMissingError(archive, "ordinal=" + ordinal + " of the inbox")
+                : createPrunedOrdinalError(
+                        later, memberIndex, "no peer supplies the inbox's entries that this validator lacks");
     }
 
     /** For a query that needs one of the missing blocks from firstHeight up to later. */
@@ -128,6 +140,41 @@ final class ArchiveMiss {
             height = archive.findMissingHeight(abandonedHeights.findAbsent(height));
         }
         return height;
+    }
+
+    /** The stored block after the abandoned heights that hold number, which is a position or an inbox's ordinal; or null. */
+    private static @Nullable CertifiedBlock findBlockAfterGap(
+            BlockArchive archive,
+            long number,
+            ToLongFunction<CertifiedBlock> firstNumber,
+            ToLongFunction<CertifiedBlock> endNumber) {
+        List<LongRanges.Range> gaps = archive.getAbandonedHeights().listRanges();
+        int lowIndex = 0;
+        int highIndex = gaps.size() - 1;
+        while (lowIndex <= highIndex) {
+            int index = (lowIndex + highIndex) >>> 1;
+            LongRanges.Range gap = gaps.get(index);
+            CertifiedBlock earlier = archive.readBlock(gap.first() - 1);
+            CertifiedBlock later = archive.readBlock(gap.last() + 1);
+            if (later != null && number >= firstNumber.applyAsLong(later)) {
+                lowIndex = index + 1;
+            } else if (later != null && earlier != null && number >= endNumber.applyAsLong(earlier)) {
+                return later;
+            } else {
+                highIndex = index - 1;
+            }
+        }
+        return null;
+    }
+
+    private static ApiError createPrunedOrdinalError(CertifiedBlock nextStored, int memberIndex, String cause) {
+        long firstOrdinal = nextStored.inboxes().getFirstOrdinal(memberIndex);
+        return ApiError.newBuilder()
+                .setCode(ErrorCode.PRUNED)
+                .setMessage(cause + " below firstRetainedOrdinal=" + firstOrdinal)
+                .setFirstRetainedPosition(nextStored.getHeader().firstPosition())
+                .setFirstRetainedOrdinal(firstOrdinal)
+                .build();
     }
 
     private static ApiError createAbandonedError(long nextPosition) {

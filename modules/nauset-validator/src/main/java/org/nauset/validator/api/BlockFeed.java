@@ -32,7 +32,7 @@ final class BlockFeed implements AutoCloseable {
     private final ThreadPoolExecutor executor;
     private final RecentBlocks recentBlocks = new RecentBlocks();
     private final Set<ReceiptStream> receiptStreams = ConcurrentHashMap.newKeySet();
-    private final Set<EntryStream> entryStreams = ConcurrentHashMap.newKeySet();
+    private final Set<ReaderStream<?>> entryStreams = ConcurrentHashMap.newKeySet();
     private final Set<ReceiptStream> surplusStreams = ConcurrentHashMap.newKeySet();
     /** Oldest first. Guarded by the monitor of this object. */
     private final ListMultimap<Digest, ReceiptStream> streamsByGateway = ArrayListMultimap.create();
@@ -73,6 +73,15 @@ final class BlockFeed implements AutoCloseable {
         return newestBlock;
     }
 
+    /** Until the first block after the start, this reads the archive. Null if that block is not stored. */
+    @Nullable
+    CertifiedBlock readNewestBlock() {
+        CertifiedBlock newest = newestBlock;
+        return newest != null
+                ? newest
+                : context.archive().readBlock(context.getStatus().core().certifiedHeight());
+    }
+
     /** The position after the last certified entry. */
     long getEndPosition() {
         CertifiedBlock newest = newestBlock;
@@ -101,11 +110,11 @@ final class BlockFeed implements AutoCloseable {
         findOldestLiveStream(gatewayStreams).ifPresent(surplusStreams::remove);
     }
 
-    void addEntryStream(EntryStream stream) {
+    void addEntryStream(ReaderStream<?> stream) {
         entryStreams.add(stream);
     }
 
-    void removeEntryStream(EntryStream stream) {
+    void removeEntryStream(ReaderStream<?> stream) {
         entryStreams.remove(stream);
     }
 
@@ -166,7 +175,7 @@ final class BlockFeed implements AutoCloseable {
             skippedStreams.forEach(ReceiptStream::resynchronizeStream);
             skippedStreams.clear();
         }
-        entryStreams.forEach(EntryStream::requestStep);
+        entryStreams.forEach(ReaderStream::requestStep);
         context.nonceQueue().handleCertifiedBlock(block);
         context.submissionQueue().recordFinalEntries(block.entries());
     }

@@ -69,8 +69,9 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
 
     /** The limit on entry streams bounds their responses. */
     static boolean chargesResponses(MethodDescriptor<?, ?> method) {
-        return !method.getFullMethodName()
-                .equals(NausetGrpc.getReadEntriesMethod().getFullMethodName());
+        String name = method.getFullMethodName();
+        return !name.equals(NausetGrpc.getReadEntriesMethod().getFullMethodName())
+                && !name.equals(NausetGrpc.getReadInboxMethod().getFullMethodName());
     }
 
     /**

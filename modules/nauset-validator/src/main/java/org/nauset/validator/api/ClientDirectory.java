@@ -8,6 +8,7 @@ import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Verdict;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -58,6 +59,11 @@ public interface ClientDirectory {
             }
 
             @Override
+            public @Nullable List<KeyPublication> findPublications(Digest directoryDigest) {
+                return registry.findPublications(directoryDigest);
+            }
+
+            @Override
             public long getMinCertifiedEntryCount(Digest clientId) {
                 return registry.getMinCertifiedEntryCount(clientId);
             }
@@ -86,6 +92,10 @@ public interface ClientDirectory {
     ClientState findClient(Digest clientId);
 
     List<Digest> listClientIds(int memberIndex);
+
+    /** See {@link ClientRegistry#findPublications}. */
+    @Nullable
+    List<KeyPublication> findPublications(Digest directoryDigest);
 
     /** See {@link ClientRegistry#getMinCertifiedEntryCount}. */
     long getMinCertifiedEntryCount(Digest clientId);

@@ -5,25 +5,11 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.grpc.EntryChunk;
 
-/** One ReadEntries call. It pulls blocks at the reader's pace and holds none between steps. */
-final class EntryStream {
-    /** Lets the next chunk be read and encoded while the transport sends the previous one. */
-    static final int READY_THRESHOLD_BYTES = ApiMessages.TARGET_MESSAGE_BYTES;
-
-    /** Blocks this recent are cached or in the log, not only in the archive directory. */
-    private static final int MAX_LIVE_LAG_ENTRIES = 50_000;
-
-    private final ApiContext context;
-    private final CallSession session;
-    private final BlockFeed feed;
-    private final ResponseStream<EntryChunk> responses;
-    private final CallStep liveStep;
-    private final CallStep archiveStep;
-
-    // Only steps write these fields, under the monitor of this object.
+/** One ReadEntries call. */
+final class EntryStream extends ReaderStream<EntryChunk> {
+    // Only steps write these fields.
     private volatile long nextPosition;
     private boolean hasSentChunk;
-    private @Nullable ArchiveMiss miss;
 
     EntryStream(
             ApiContext context,
@@ -31,39 +17,21 @@ final class EntryStream {
             BlockFeed feed,
             long fromPosition,
             ResponseStream<EntryChunk> responses) {
-        this.context = context;
-        session = responses.getSession();
-        this.feed = feed;
-        this.responses = responses;
+        super(context, executors, feed, responses);
         nextPosition = fromPosition;
-        liveStep = new CallStep(context, executors.getLiveReaderExecutor(), responses, this::sendNextBlock);
-        archiveStep = new CallStep(context, executors.getReaderExecutor(), responses, this::sendNextBlock);
     }
 
-    int getMemberIndex() {
-        return session.caller().memberIndex();
-    }
-
+    @Override
     long getNextPosition() {
         return nextPosition;
     }
 
-    void requestStep() {
-        selectStep().requestStep();
-    }
-
-    private CallStep selectStep() {
-        return feed.getEndPosition() - nextPosition <= MAX_LIVE_LAG_ENTRIES ? liveStep : archiveStep;
-    }
-
-    private synchronized void sendNextBlock() throws RefusalException {
-        // The block is read first, so the revocation check covers every block up to it.
+    @Override
+    boolean sendNextBlock() throws RefusalException {
         CertifiedBlock block = responses.isReady() ? findNextBlock() : null;
-        if (context.isRevoked(session)) {
-            throw new RefusalException(session.createRevokedError());
-        }
+        checkRevocation();
         if (block == null) {
-            return;
+            return false;
         }
         long firstPosition = block.getHeader().firstPosition();
         int index = hasSentChunk ? (int) (nextPosition - firstPosition) : 0;
@@ -74,8 +42,7 @@ final class EntryStream {
         } while (index < block.entries().size() && responses.isReady());
         nextPosition = firstPosition + index;
         hasSentChunk = true;
-        miss = null;
-        requestStep();
+        return true;
     }
 
     /** Returns the block that holds nextPosition, or null to wait for the next block or a retry. */
@@ -92,11 +59,7 @@ final class EntryStream {
         }
         CertifiedBlock block = ArchiveQueries.findBlock(context.archive(), nextPosition);
         if (block == null) {
-            miss = miss == null ? new ArchiveMiss(context) : miss;
-            if (miss.hasExpired()) {
-                throw new RefusalException(ArchiveMiss.createPositionError(context.archive(), nextPosition));
-            }
-            selectStep().scheduleRetry(miss);
+            handleMiss(() -> ArchiveMiss.createPositionError(context.archive(), nextPosition));
         }
         return block;
     }

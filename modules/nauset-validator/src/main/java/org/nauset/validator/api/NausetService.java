@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
+import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.InboxProof;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -24,16 +29,21 @@ import org.nauset.protocol.grpc.ForkProofs;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.GetDirectoryRequest;
 import org.nauset.protocol.grpc.GetEpochsRequest;
 import org.nauset.protocol.grpc.GetForkProofsRequest;
 import org.nauset.protocol.grpc.GetGatewayRequest;
 import org.nauset.protocol.grpc.GetGatewayStatusRequest;
+import org.nauset.protocol.grpc.GetInboxHeadRequest;
 import org.nauset.protocol.grpc.GetReceiptRequest;
 import org.nauset.protocol.grpc.GetReconfigurationRequest;
 import org.nauset.protocol.grpc.GetStatusRequest;
+import org.nauset.protocol.grpc.InboxChunk;
+import org.nauset.protocol.grpc.InboxStatus;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ProveFreshnessRequest;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
+import org.nauset.protocol.grpc.ReadInboxRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.ReconfigurationStatus;
 import org.nauset.protocol.grpc.SubmitApprovalsRequest;
@@ -180,15 +190,47 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     @Override
     public void readEntries(ReadEntriesRequest request, StreamObserver<EntryChunk> observer) {
         ResponseStream<EntryChunk> responses = new ResponseStream<>(observer);
-        if (!checkCounter("fromPosition", request.getFromPosition(), responses)) {
-            return;
+        if (checkCounter("fromPosition", request.getFromPosition(), responses)) {
+            new EntryStream(context, executors, feed, request.getFromPosition(), responses).startStream();
         }
-        EntryStream stream = new EntryStream(context, executors, feed, request.getFromPosition(), responses);
-        responses.getObserver().setOnReadyThreshold(EntryStream.READY_THRESHOLD_BYTES);
-        responses.getObserver().setOnReadyHandler(stream::requestStep);
-        feed.addEntryStream(stream);
-        CallSession.runAtEndOfCall(() -> feed.removeEntryStream(stream));
-        stream.requestStep();
+    }
+
+    @Override
+    public void readInbox(ReadInboxRequest request, StreamObserver<InboxChunk> observer) {
+        ResponseStream<InboxChunk> responses = new ResponseStream<>(observer);
+        if (checkCounter("fromOrdinal", request.getFromOrdinal(), responses)) {
+            new InboxStream(context, executors, feed, request.getFromOrdinal(), responses).startStream();
+        }
+    }
+
+    @Override
+    public void getInboxHead(GetInboxHeadRequest request, StreamObserver<InboxStatus> observer) {
+        int memberIndex = CallSession.getCurrent().caller().memberIndex();
+        runQuery(selectNewestBlockExecutor(), observer, () -> {
+            CertifiedBlock block = feed.readNewestBlock();
+            InboxProof proof = block == null ? null : block.createInboxProof(memberIndex);
+            if (proof == null) {
+                throw new RefusalException(ServiceStatus.createUnavailableError(
+                        "this validator has no block with the inbox of memberIndex=" + memberIndex + " yet"));
+            }
+            return InboxMessages.encodeStatus(proof, request.getKnownHeight());
+        });
+    }
+
+    @Override
+    public void getDirectory(GetDirectoryRequest request, StreamObserver<DirectoryPage> observer) {
+        runQuery(selectNewestBlockExecutor(), observer, () -> {
+            CertifiedBlock block = feed.readNewestBlock();
+            if (block == null) {
+                return DirectoryPage.getDefaultInstance();
+            }
+            List<KeyPublication> directory =
+                    context.clients().findPublications(block.getHeader().directoryDigest());
+            if (directory == null) {
+                throw new IllegalStateException("the ledger lacks the key directory of height=" + block.getHeight());
+            }
+            return InboxMessages.encodeDirectoryPage(block.checkpoint(), directory, request.getKnownVersion());
+        });
     }
 
     @Override
@@ -203,12 +245,9 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ValidatorStatus> observer) {
-        // Until the first block after the start, the checkpoint comes from the archive.
-        FairExecutor executor = feed.getNewestBlock() == null
-                ? executors.getArchiveExecutor()
-                : CallSession.getCurrent().connection().getCallExecutor();
+
         OutdatedClients outdatedClients = CallSession.getCurrent().counters().getOutdatedClients();
-        runQuery(executor, observer, () -> {
+        runQuery(selectNewestBlockExecutor(), observer, () -> {
             ServiceStatus status = context.getStatus();
             ValidatorStatus.Builder message = status.toMessage()
                     .addAllMembersWithOutdatedClients(outdatedClients.listMemberIndexes())
@@ -217,10 +256,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                             context.signingContext().clusterId().toBytes()))
                     .setHasDealerKeys(context.genesis().hasDealerKeys())
                     .setFirstRetainedPosition(context.archive().getFirstRetainedPosition());
-            CertifiedBlock block = feed.getNewestBlock();
-            if (block == null && status.core().certifiedHeight() > 0) {
-                block = context.archive().readBlock(status.core().certifiedHeight());
-            }
+            CertifiedBlock block = feed.readNewestBlock();
             if (block != null) {
                 message.setCheckpoint(
                         ApiMessages.toByteString(block.checkpoint().encode()));
@@ -264,6 +300,13 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                 ? error
                 : ServiceStatus.createUnavailableError("decidedHeight="
                         + status.core().decidedHeight() + " after a restart; expected at least " + startRound);
+    }
+
+    /** For a query that calls {@link BlockFeed#readNewestBlock}. */
+    private FairExecutor selectNewestBlockExecutor() {
+        return feed.getNewestBlock() == null
+                ? executors.getArchiveExecutor()
+                : CallSession.getCurrent().connection().getCallExecutor();
     }
 
     private long assignEntries(Digest gatewayId, GetGatewayStatusRequest request, long nextOrdinal)

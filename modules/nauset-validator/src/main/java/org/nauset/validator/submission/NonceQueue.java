@@ -14,7 +14,7 @@ import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.api.FreshnessProofs;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.NonceTree;
+import org.nauset.protocol.block.DigestTree;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.FreshnessProof;
@@ -49,7 +49,7 @@ public final class NonceQueue extends ForwardingEnvelopeQueue {
     }
 
     private static final class NonceUnit {
-        final NonceTree tree;
+        final DigestTree tree;
         final Set<Request> requests;
 
         /** Null until the unit is signed. */
@@ -58,7 +58,8 @@ public final class NonceQueue extends ForwardingEnvelopeQueue {
 
         NonceUnit(Set<Request> requests) {
             this.requests = requests;
-            tree = new NonceTree(requests.stream().map(request -> request.nonce).toList());
+            tree = new DigestTree(
+                    requests.stream().map(request -> request.nonce).toList());
         }
     }
 

@@ -5,8 +5,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.crypto.Ed25519Keys;
@@ -24,6 +27,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
@@ -35,6 +39,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     private final SigningContext signingContext;
     private final Map<Digest, ClientState> clients = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CertifiedBlock> storedBlocks = new ConcurrentSkipListMap<>();
+    final List<KeyPublication> publications = new CopyOnWriteArrayList<>();
     final AtomicInteger signatureCheckCount = new AtomicInteger();
     volatile @Nullable RuntimeException readFailure;
     final AtomicInteger archiveReadCount = new AtomicInteger();
@@ -185,6 +190,21 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
         return findPosition(entry -> entry.sequence() == sequence
                 && entry.kind().usesGatewaySequence()
                 && entry.clientId().equals(clientId));
+    }
+
+    @Override
+    public @Nullable InboxSlice readInboxSlice(int memberIndex, long ordinal) {
+        archiveReadCount.incrementAndGet();
+        return storedBlocks.values().stream()
+                .map(block -> block.findInboxSlice(memberIndex, ordinal))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public @Nullable List<KeyPublication> findPublications(Digest directoryDigest) {
+        return List.copyOf(publications);
     }
 
     @Override

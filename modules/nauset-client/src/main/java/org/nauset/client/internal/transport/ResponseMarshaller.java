@@ -30,8 +30,10 @@ record ResponseMarshaller<R>(PrototypeMarshaller<R> original) implements MethodD
     /** The transport refuses a larger response before it buffers it. */
     static int getMaxResponseBytes(MethodDescriptor<?, ?> method) {
         return switch (Objects.requireNonNull(method.getBareMethodName())) {
-            case "ReadEntries", "GetEpochs", "GetForkProofs", "GetReconfiguration" -> ApiMessages.MAX_MESSAGE_BYTES;
-            case "Submit", "WatchReceipts", "ListClients", "ProveFreshness" -> 2 * ApiMessages.TARGET_MESSAGE_BYTES;
+            case "ReadEntries", "ReadInbox", "GetEpochs", "GetForkProofs", "GetReconfiguration" ->
+                ApiMessages.MAX_MESSAGE_BYTES;
+            case "Submit", "WatchReceipts", "ListClients", "ProveFreshness", "GetDirectory" ->
+                2 * ApiMessages.TARGET_MESSAGE_BYTES;
             default -> MAX_STATUS_BYTES;
         };
     }

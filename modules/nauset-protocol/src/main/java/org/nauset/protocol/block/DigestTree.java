@@ -6,15 +6,15 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 
-/** A tree like {@link MerkleTree}, with gateways' nonces in place of the leaf digests. Immutable. */
-public final class NonceTree {
-    /** The concatenated digests of each level, from the nonces to the root. */
+/** A tree like {@link MerkleTree}, over given digests: gateways' nonces, or inbox heads. Immutable. */
+public final class DigestTree {
+    /** The concatenated digests of each level, from the leaves to the root. */
     private final List<Bytes> levels = new ArrayList<>();
 
-    /** @param nonces at least one */
-    public NonceTree(List<Digest> nonces) {
+    /** @param leaves at least one */
+    public DigestTree(List<Digest> leaves) {
         ByteWriter writer = new ByteWriter();
-        nonces.forEach(writer::writeDigest);
+        leaves.forEach(writer::writeDigest);
         Bytes level = writer.toBytes();
         levels.add(level);
         while (level.getLength() > Digest.SIZE_BYTES) {
@@ -27,15 +27,15 @@ public final class NonceTree {
         return Digest.decode(levels.get(levels.size() - 1));
     }
 
-    public int getNonceCount() {
+    public int getLeafCount() {
         return levels.get(0).getLength() / Digest.SIZE_BYTES;
     }
 
-    /** The concatenated sibling digests from the nonce upward. */
-    public Bytes getPath(int nonceIndex) {
+    /** The concatenated sibling digests from the leaf upward. */
+    public Bytes getPath(int leafIndex) {
         ByteWriter path = new ByteWriter();
         for (int depth = 0; depth < levels.size(); depth++) {
-            int offset = ((nonceIndex >> depth) ^ 1) * Digest.SIZE_BYTES;
+            int offset = ((leafIndex >> depth) ^ 1) * Digest.SIZE_BYTES;
             if (offset < levels.get(depth).getLength()) {
                 path.writeFixedBytes(levels.get(depth).slice(offset, Digest.SIZE_BYTES));
             }

@@ -16,11 +16,15 @@ public final class CallbackGuard {
 
     /** @throws IllegalStateException if the caller is a receipt listener or a dependent of one of the library's futures */
     public static void checkMayBlock(String operation) {
-        Thread thread = Thread.currentThread();
-        if (thread instanceof LibraryThread) {
+        if (!mayBlock()) {
             throw new IllegalStateException(operation + " blocks, and would deadlock in a callback on thread="
-                    + thread.getName() + "; call it from an application thread");
+                    + Thread.currentThread().getName() + "; call it from an application thread");
         }
+    }
+
+    /** False in a receipt listener, and in a dependent of one of the library's futures. */
+    public static boolean mayBlock() {
+        return !(Thread.currentThread() instanceof LibraryThread);
     }
 
     /** The threads are daemons. */

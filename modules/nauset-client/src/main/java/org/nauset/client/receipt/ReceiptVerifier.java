@@ -1,5 +1,8 @@
 package org.nauset.client.receipt;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.BlockHeader;
 import com.google.common.cache.CacheBuilder;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +29,8 @@ public final class ReceiptVerifier {
             .<Checkpoint, CompletableFuture<Boolean>>build()
             .asMap();
 
+    private final AtomicReference<@Nullable BlockHeader> newestHeader = new AtomicReference<>();
+
     public ReceiptVerifier(Genesis genesis) {
         signingContext = genesis.computeSigningContext();
         checkpointKey = BlsKeys.decodeVerifyingKey(genesis.checkpointPublicKey().toByteArray());
@@ -33,6 +38,11 @@ public final class ReceiptVerifier {
 
     public SigningContext getSigningContext() {
         return signingContext;
+    }
+
+    /** That of the highest checkpoint that has passed verification here, or null. */
+    public @Nullable BlockHeader getNewestHeader() {
+        return newestHeader.get();
     }
 
     /** @throws MalformedException if the Merkle path or the checkpoint's signature is invalid */
@@ -72,6 +82,8 @@ public final class ReceiptVerifier {
     private boolean isSignatureValid(Checkpoint checkpoint) {
         try {
             checkpoint.verifySignature(signingContext, checkpointKey);
+            BlockHeader header = checkpoint.header();
+            newestHeader.updateAndGet(known -> known == null || known.height() < header.height() ? header : known);
             return true;
         } catch (MalformedException exception) {
             return false;

@@ -16,6 +16,9 @@ import org.nauset.protocol.encoding.MalformedException;
 public record KeyPublication(int memberIndex, Bytes publicKey, boolean retiresPrevious) {
     public static final int PUBLIC_KEY_BYTES = 32;
 
+    /** A protocol rule. It bounds the growth of snapshots, which hold every key. */
+    public static final int MAX_KEYS_PER_MEMBER_AND_EPOCH = 64;
+
     public KeyPublication {
         MalformedException.checkRange("publicKeyBytes", publicKey.getLength(), PUBLIC_KEY_BYTES, PUBLIC_KEY_BYTES);
     }

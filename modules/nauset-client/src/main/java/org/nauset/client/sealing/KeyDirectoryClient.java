@@ -1,0 +1,209 @@
+package org.nauset.client.sealing;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.CompletionRule;
+import org.nauset.client.internal.query.EndPositionQuery;
+import org.nauset.client.internal.query.QueryRunner;
+import org.nauset.client.internal.query.QuerySchedule;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.v1.ErrorCode;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.sealing.KeyDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The verified key directory of one ClientContext. Every checkpoint that the context verifies shows whether it is current, so
+ * a process that gets receipts sends no request until a key is published. After its first sealed instruction, a process that
+ * verifies no newer checkpoint asks a random validator every few seconds, to learn of a retired key before it seals for it.
+ *
+ * <p>Thread-safe; no method blocks. A future fails with a ClientException, and its dependents must not block.
+ */
+public final class KeyDirectoryClient {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KeyDirectoryClient.class);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+    private static final long POLL_INTERVAL_MILLIS = 5000;
+
+    /** The validator that has sent a checkpoint may be a few milliseconds ahead of the others, so each is asked repeatedly. */
+    private static final QuerySchedule FETCH_SCHEDULE = new QuerySchedule(500, QuerySchedule.NEVER, 100, 4);
+
+    private final ClientContext context;
+    private final AtomicReference<KeyDirectory> directory = new AtomicReference<>(KeyDirectory.EMPTY);
+    private final AtomicInteger requestedVersion = new AtomicInteger();
+    private final SharedFetch versionFetch = new SharedFetch(this::runVersionFetch);
+    private final SharedFetch currentFetch = new SharedFetch(this::runCurrentFetch);
+    private final SharedFetch confirmedFetch = new SharedFetch(this::runConfirmedFetch);
+    private final SharedFetch poll = new SharedFetch(this::runPoll);
+    private final AtomicBoolean isPolling = new AtomicBoolean();
+
+    /** Those of the newest sender, because an earlier one may be revoked by now. */
+    private volatile @Nullable Credentials pollCredentials;
+
+    private volatile boolean isClosed;
+
+    /** Use {@link ClientContext#getKeyDirectoryClient}. */
+    public KeyDirectoryClient(ClientContext context) {
+        this.context = context;
+    }
+
+    /** The longest verified prefix, which may be old. */
+    public KeyDirectory getDirectory() {
+        return directory.get();
+    }
+
+    /**
+     * For a reader. The result is already complete if minVersion is known.
+     *
+     * @param minVersion the directory version of a verified entry, which therefore exists
+     */
+    public CompletableFuture<KeyDirectory> fetchVersion(Credentials credentials, int minVersion) {
+        KeyDirectory known = getDirectory();
+        if (known.getVersion() >= minVersion) {
+            return CompletableFuture.completedFuture(known);
+        }
+        requestedVersion.accumulateAndGet(minVersion, Math::max);
+        return versionFetch.requestRun(credentials);
+    }
+
+    /** For a sender. The result has the keys of every checkpoint that the context had verified before the call. */
+    public CompletableFuture<KeyDirectory> fetchCurrentDirectory(Credentials credentials) {
+        KeyDirectory current = findCurrentDirectory(credentials);
+        return current != null ? CompletableFuture.completedFuture(current) : currentFetch.requestRun(credentials);
+    }
+
+    /**
+     * The result, and the context's committee, include everything that was final before the call, so an absence is certain. It
+     * needs a quorum and the next block.
+     */
+    public CompletableFuture<KeyDirectory> fetchConfirmedDirectory(Credentials credentials) {
+        return confirmedFetch.requestRun(credentials);
+    }
+
+    /** The ClientContext calls this. */
+    public void close() {
+        isClosed = true;
+        List.of(versionFetch, currentFetch, confirmedFetch, poll).forEach(SharedFetch::close);
+    }
+
+    /** Null if {@link #fetchCurrentDirectory} has to ask a validator. */
+    @SuppressWarnings("ReferenceEquality") // The comparison only spares a busy sender the volatile write.
+    @Nullable
+    KeyDirectory findCurrentDirectory(Credentials credentials) {
+        if (pollCredentials != credentials) {
+            pollCredentials = credentials;
+        }
+        BlockHeader header = context.getVerifier().getNewestHeader();
+        KeyDirectory known = getDirectory();
+        return isPolling.get() && coversHeader(known, header) ? known : null;
+    }
+
+    private KeyDirectory runVersionFetch(Credentials credentials) {
+        int minVersion = requestedVersion.get();
+        Predicate<KeyDirectory> isSufficient = candidate -> candidate.getVersion() >= minVersion;
+        return isSufficient.test(getDirectory()) ? getDirectory() : downloadUntil(credentials, isSufficient);
+    }
+
+    private KeyDirectory runCurrentFetch(Credentials credentials) {
+        BlockHeader header = context.getVerifier().getNewestHeader();
+        // Before the polls start, the newest verified checkpoint can be of any age.
+        if (!isPolling.get() || !coversHeader(getDirectory(), header)) {
+            downloadUntil(credentials, candidate -> coversHeader(candidate, header));
+        }
+        if (!isPolling.getAndSet(true)) {
+            schedulePoll();
+        }
+        return getDirectory();
+    }
+
+    private KeyDirectory runConfirmedFetch(Credentials credentials) {
+        checkOpen();
+        EndPositionQuery.findEnd(context, credentials, FETCH_TIMEOUT);
+        BlockHeader header = context.getVerifier().getNewestHeader();
+        return coversHeader(getDirectory(), header)
+                ? getDirectory()
+                : downloadUntil(credentials, candidate -> coversHeader(candidate, header));
+    }
+
+    private KeyDirectory downloadUntil(Credentials credentials, Predicate<KeyDirectory> isSufficient) {
+        checkOpen();
+        return QueryRunner.runCall(
+                context,
+                credentials,
+                FETCH_TIMEOUT,
+                this::checkOpen,
+                runner -> runner.runQuery(
+                        this::downloadDirectory,
+                        new CompletionRule<KeyDirectory, KeyDirectory>(
+                                1, Integer.MAX_VALUE, (validatorIndex, reply) -> isSufficient.test(reply) ? reply : null),
+                        FETCH_SCHEDULE,
+                        () -> "no validator has supplied the current encryption keys"));
+    }
+
+    /** Of two verified directories, one is a prefix of the other. */
+    private CompletableFuture<KeyDirectory> downloadDirectory(ValidatorConnection connection) {
+        return new DirectoryDownload(context, connection, getDirectory())
+                .requestPages()
+                .thenApply(downloaded -> directory.updateAndGet(
+                        known -> known.getVersion() < downloaded.getVersion() ? downloaded : known));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
+    private void schedulePoll() {
+        BlockHeader previousHeader = context.getVerifier().getNewestHeader();
+        // The jitter separates processes that start together.
+        long delayMillis = ThreadLocalRandom.current().nextLong(POLL_INTERVAL_MILLIS * 4 / 5, POLL_INTERVAL_MILLIS);
+        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> {
+                    BlockHeader header = context.getVerifier().getNewestHeader();
+                    Credentials credentials = pollCredentials;
+                    if (isClosed || credentials == null) {
+                        return;
+                    }
+                    if (header != null && !header.equals(previousHeader) && coversHeader(getDirectory(), header)) {
+                        schedulePoll();
+                        return;
+                    }
+                    poll.requestRun(credentials).whenComplete((result, failure) -> {
+                        if (failure != null) {
+                            LOGGER.debug("A poll of the key directory has failed", failure);
+                        }
+                        schedulePoll();
+                    });
+                });
+    }
+
+    private KeyDirectory runPoll(Credentials credentials) {
+        List<Member> validators = context.getCommittee().listRecipients();
+        Member validator = validators.get(ThreadLocalRandom.current().nextInt(validators.size()));
+        try (ValidatorConnection connection =
+                context.openConnection(credentials, validator.memberIndex(), context.selectEventLoop())) {
+            // A validator could prolong a download with small pages.
+            return downloadDirectory(connection)
+                    .orTimeout(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw SharedFetch.createClosedError();
+        }
+    }
+
+    private static boolean coversHeader(KeyDirectory candidate, @Nullable BlockHeader header) {
+        return header == null || candidate.findVersion(header.directoryDigest()) >= 0;
+    }
+}

@@ -1,0 +1,43 @@
+package org.nauset.client.sealing;
+
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
+
+/**
+ * An instruction as validators see it. Sealing again gives other bytes, which would conflict with the first ones, so an
+ * application that resends a sequence number saves this and not the plaintext.
+ *
+ * @param gatewayId the only gateway that may submit it, because the parties find it invalid under any other
+ * @param attributes the deadline, recipients and directory version, where it has them
+ * @param payload ciphertext if the instruction is sealed
+ */
+public record PreparedInstruction(Digest gatewayId, Attributes attributes, Bytes payload) {
+    public PreparedInstruction {
+        MalformedException.checkRange(
+                "requestDigestBytes", attributes.getRequestDigest().getLength(), 0, 0);
+    }
+
+    /** @throws MalformedException unless encoded is a result of {@link #encode} */
+    public static PreparedInstruction decode(Bytes encoded) {
+        return ByteReader.decode(
+                Bytes.wrap(encoded.toByteArray()),
+                reader -> new PreparedInstruction(
+                        reader.readDigest(),
+                        Attributes.readForEnvelope(reader, EntryKind.INSTRUCTION),
+                        reader.readBytes()));
+    }
+
+    /** Later releases decode the result too. */
+    public Bytes encode() {
+        return new ByteWriter()
+                .writeDigest(gatewayId)
+                .writeFixedBytes(attributes.getEncoded())
+                .writeBytes(payload)
+                .toBytes();
+    }
+}

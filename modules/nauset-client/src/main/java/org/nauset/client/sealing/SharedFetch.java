@@ -1,0 +1,67 @@
+package org.nauset.client.sealing;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
+import org.nauset.client.internal.transport.CallbackGuard;
+import org.nauset.client.internal.transport.GuardedFuture;
+import org.nauset.protocol.api.v1.ErrorCode;
+import org.nauset.protocol.sealing.KeyDirectory;
+
+/**
+ * Runs a blocking fetch for any number of callers, one run at a time. A caller gets the result of a run that starts after its
+ * call, so at most one run waits. The thread ends when it is idle. Thread-safe.
+ */
+final class SharedFetch implements AutoCloseable {
+    private static final long IDLE_THREAD_SECONDS = 30;
+
+    private final Function<Credentials, KeyDirectory> fetcher;
+    private final ThreadPoolExecutor executor;
+    private @Nullable CompletableFuture<KeyDirectory> waitingRun;
+
+    SharedFetch(Function<Credentials, KeyDirectory> fetcher) {
+        this.fetcher = fetcher;
+        executor = new ThreadPoolExecutor(
+                0,
+                1,
+                IDLE_THREAD_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                CallbackGuard.createThreadFactory("nauset-key-directory"));
+    }
+
+    /** The run uses the credentials of its first caller. */
+    synchronized CompletableFuture<KeyDirectory> requestRun(Credentials credentials) {
+        if (waitingRun == null) {
+            try {
+                waitingRun = CompletableFuture.supplyAsync(() -> runFetch(credentials), executor);
+            } catch (RejectedExecutionException exception) {
+                return CompletableFuture.failedFuture(createClosedError());
+            }
+        }
+        return GuardedFuture.createCopy(waitingRun);
+    }
+
+    /** The waiting run still starts, and must notice the closure by itself. */
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+
+    static ClientException createClosedError() {
+        return new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
+    }
+
+    private KeyDirectory runFetch(Credentials credentials) {
+        synchronized (this) {
+            waitingRun = null;
+        }
+        return fetcher.apply(credentials);
+    }
+}

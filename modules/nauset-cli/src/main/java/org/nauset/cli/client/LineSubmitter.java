@@ -1,5 +1,8 @@
 package org.nauset.cli.client;
 
+import java.util.function.Function;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +50,7 @@ final class LineSubmitter {
     private final PayloadReader input;
     private final StandardOutput output = new StandardOutput();
     private final Duration timeout;
-    private final @Nullable Duration lifetime;
+    private final Function<Bytes, Instruction> instructionFactory;
     private final BlockingQueue<SubmittedLine> pendingLines = new ArrayBlockingQueue<>(MAX_PENDING_LINES);
     private final CountDownLatch printingEnd = new CountDownLatch(1);
 
@@ -63,7 +66,7 @@ final class LineSubmitter {
 
     /**
      * @param highestFinalSequence of the gateway's receipts so far, whichever process submitted it; or -1
-     * @param lifetime the time from a line's submission to its deadline, or null for no deadline
+     * @param instructionFactory adds the recipients and the deadline to a line that is about to be submitted
      */
     LineSubmitter(
             Gateway gateway,
@@ -72,8 +75,8 @@ final class LineSubmitter {
             LongSupplier highestFinalSequence,
             PayloadReader input,
             Duration timeout,
-            @Nullable Duration lifetime) {
-        this.lifetime = lifetime;
+            Function<Bytes, Instruction> instructionFactory) {
+        this.instructionFactory = instructionFactory;
         this.gateway = gateway;
         this.claim = claim;
         this.nextSequence = nextSequence;
@@ -122,11 +125,11 @@ final class LineSubmitter {
                     output.writeLine(ReceiptJson.formatReceipt(outcome.receipt()));
                     unflushedLines.add(line);
                 });
-            } else if (outcome.status() == Outcome.Status.EXPIRED) {
+            } else if (outcome.status() == Outcome.Status.EXPIRED || outcome.status() == Outcome.Status.UNDELIVERABLE) {
                 // The line stays in the report, which names it as never final.
                 writeOutput(() -> output.writeLine(ReceiptJson.formatReceipt(outcome.receipt())));
                 if (!hasFailed()) {
-                    stopSubmitting("line " + lineNumber + " has expired");
+                    stopSubmitting("line " + lineNumber + (outcome.status() == Outcome.Status.EXPIRED ? " has expired" : " is undeliverable: a recipient has left, or a party has retired its key"));
                 }
             } else if (!hasFailed()) {
                 stopSubmitting(
@@ -218,7 +221,8 @@ final class LineSubmitter {
             }
             claim.waitUntilHeld(timeout);
             try {
-                return submitUnlessStopped(payload);
+                // Sealing may wait for the cluster, so it must not hold the lock.
+                return submitUnlessStopped(gateway.sealInstruction(instructionFactory.apply(payload)));
             } catch (ClientException e) {
                 if (e.getCode() != ErrorCode.OVERLOADED) {
                     throw e;
@@ -227,7 +231,7 @@ final class LineSubmitter {
         }
     }
 
-    private synchronized @Nullable SubmittedLine submitUnlessStopped(Bytes payload) {
+    private synchronized @Nullable SubmittedLine submitUnlessStopped(PreparedInstruction instruction) {
         if (isStopped) {
             return null;
         }
@@ -235,8 +239,7 @@ final class LineSubmitter {
         if (highestFinalSequence.getAsLong() >= nextSequence) {
             throw new CommandException(describeConflict(highestFinalSequence.getAsLong()));
         }
-        Instant deadline = lifetime == null ? null : Instant.now().plus(lifetime);
-        SubmittedLine line = new SubmittedLine(input.getLineNumber(), gateway.submit(payload, deadline));
+        SubmittedLine line = new SubmittedLine(input.getLineNumber(), gateway.submit(instruction, sequence -> {}));
         var _ = line.submission().outcome().thenAccept(this::recordOutcome);
         nextSequence = line.submission().sequence() + 1;
         report.addLine(line);

@@ -1,5 +1,14 @@
 package org.nauset.cli.client;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.time.Instant;
+import java.util.function.Function;
+import org.nauset.client.ClientException;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.RecipientNames;
+import org.nauset.protocol.encoding.Bytes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +57,15 @@ public final class SubmitCommand implements Callable<Integer> {
     @Nullable
     Integer lifetimeSeconds;
 
+    @Option(
+            names = "--to",
+            paramLabel = "MEMBER[,MEMBER]",
+            description = "Seals each line for up to 8 members, and delivers it to their inboxes. A member is a name or index:N.")
+    List<String> recipientLists = new ArrayList<>();
+
+    @Option(names = "--unsealed", description = "With --to: delivers each line, but lets every member read it.")
+    boolean isUnsealed;
+
     private final AtomicLong highestFinalSequence = new AtomicLong(-1);
 
     @Override
@@ -58,10 +76,22 @@ public final class SubmitCommand implements Callable<Integer> {
                 ? null
                 : Duration.ofSeconds(
                         UsageException.checkOptionRange("expire_after_seconds", lifetimeSeconds, 1, Integer.MAX_VALUE));
+        if (isUnsealed && recipientLists.isEmpty()) {
+            throw new UsageException("--unsealed needs --to");
+        }
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             GatewaySettings settings = GatewaySettings.fromConfig(config).withOrdered(true);
+            Set<Integer> recipients = recipientLists.isEmpty()
+                    ? Set.of()
+                    : ClientException.joinCall(
+                            RecipientNames.resolveRecipients(context, credentials, String.join(",", recipientLists)));
+            Function<Bytes, Instruction> instructionFactory = payload -> new Instruction(
+                    payload,
+                    recipients,
+                    !recipients.isEmpty() && !isUnsealed,
+                    lifetime == null ? null : Instant.now().plus(lifetime));
             try (GatewayClaim claim = GatewayClaim.acquire(context, credentials, timeout)) {
                 GatewayStart start = GatewayStart.discover(context, credentials, timeout);
                 // The discovery has fetched the current epoch, whose limit may be above that of the genesis.
@@ -72,7 +102,7 @@ public final class SubmitCommand implements Callable<Integer> {
                         isBase64);
                 try (Gateway gateway = Gateway.open(context, credentials, settings, start, this::recordReceipt)) {
                     LineSubmitter submitter = new LineSubmitter(
-                            gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout, lifetime);
+                            gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout, instructionFactory);
                     return submitter.submitLines() ? ExitCode.OK : ExitCode.SOFTWARE;
                 }
             }

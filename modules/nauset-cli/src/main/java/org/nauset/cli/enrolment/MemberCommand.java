@@ -1,5 +1,9 @@
 package org.nauset.cli.enrolment;
 
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.sealing.KeyPublisher;
+import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.sealing.Keyring;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -32,8 +36,10 @@ import picocli.CommandLine.Parameters;
 /** {@code nauset member}. */
 @Command(
         name = "member",
-        description = "Enrols, lists and revokes a member's gateways and readers on the running cluster.")
+        description = "Manages a member's gateways, readers and encryption keys on the running cluster.")
 public final class MemberCommand {
+    private static final String KEYRING_DESCRIPTION = "The directory of the member's private encryption keys. It is created if missing.";
+
     record ClientLine(
             Bytes clientId,
             ClientRole role,
@@ -41,6 +47,10 @@ public final class MemberCommand {
             boolean isRevoked,
             long lowestOpenSequence,
             long nextOrdinal) {}
+
+    record KeyLine(int member, Bytes publicKey, boolean retiresPrevious, int directoryVersion) {}
+
+    record CreatedKeyLine(Bytes publicKey, String file) {}
 
     static final class MemberOptions {
         @Mixin
@@ -50,7 +60,7 @@ public final class MemberCommand {
                 names = "--timeout-seconds",
                 defaultValue = "60",
                 paramLabel = "S",
-                description = "The limit of the wait for the receipt. Default: 60.")
+                description = "The limit of the wait for the cluster. Default: 60.")
         int timeoutSeconds;
 
         Duration getTimeout() {
@@ -121,6 +131,56 @@ public final class MemberCommand {
                         client.lowestOpenSequence(),
                         client.nextOrdinal()));
             }
+        }
+    }
+
+    @Command(
+            name = "create-key",
+            description = "Adds an encryption key to a keyring, so that every reader can get it before publish-key.")
+    void createKey(
+            @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
+                    Path keyringDirectory) {
+        Keyring keyring = Keyring.openOrCreate(keyringDirectory);
+        Bytes publicKey = keyring.createKey();
+        try (StandardOutput output = new StandardOutput()) {
+            output.writeJsonLine(new CreatedKeyLine(publicKey, keyring.getKeyFile(publicKey).toString()));
+        }
+    }
+
+    @Command(
+            name = "publish-key",
+            description = "Publishes the keyring's unpublished encryption key, which it creates if there is none.")
+    void publishKey(
+            @Mixin MemberOptions options,
+            @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
+                    Path keyringDirectory,
+            @Option(
+                            names = "--retire-previous",
+                            description = "After a theft or loss: makes instructions for the previous key undeliverable.")
+                    boolean retiresPrevious,
+            @Option(
+                            names = "--public-key",
+                            paramLabel = "HEX",
+                            description = "Publishes this key of the keyring, and creates none. Safe to repeat.")
+                    @Nullable
+                    String publicKeyHex) {
+        if (publicKeyHex != null && !publicKeyHex.matches("\\p{XDigit}{64}")) {
+            throw new UsageException("--public-key is invalid; expected 64 hexadecimal digits");
+        }
+        ClientConfig config = ClientConfig.read(options.configOption.getFile());
+        try (ClientContext context = ClientContext.open(config);
+                StandardOutput output = new StandardOutput()) {
+            KeyPublisher publisher = new KeyPublisher(context, config.readCredentials(CallerRole.MEMBER));
+            Keyring keyring = Keyring.openOrCreate(keyringDirectory);
+            KeyPublisher.PublishedKey key = publicKeyHex == null
+                    ? publisher.publishKey(keyring, retiresPrevious, options.getTimeout())
+                    : publisher.publishKey(keyring, Bytes.parseHex(publicKeyHex), retiresPrevious, options.getTimeout());
+            KeyPublication publication = key.publication();
+            output.writeJsonLine(new KeyLine(
+                    publication.memberIndex(), publication.publicKey(), publication.retiresPrevious(), key.directoryVersion()));
+            System.err.printf(
+                    "Published. Back up %s, and give it to each of the member's inbox readers.%n",
+                    keyring.getKeyFile(publication.publicKey()));
         }
     }
 

@@ -1,5 +1,11 @@
 package org.nauset.client.gateway;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.InstructionSealer;
+import org.nauset.client.sealing.PreparedInstruction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,21 +35,24 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Submits instructions under one gateway key, and follows each to a verified receipt through crashes, censorship and
- * overload of validators. Thread-safe; no method blocks. Use each key in one Gateway at a time.
+ * overload of validators. Thread-safe; no method blocks, except as {@link #sealInstruction} says. Use each key in one Gateway at a time.
  *
  * <p>A submit method that throws has signed nothing, so that instruction will never become final. Payloads are copied.
  */
 public final class Gateway implements AutoCloseable {
     /** Has the size of the request digest that an assigned number gets when it is signed. */
-    private static final Attributes DIGEST_PLACEHOLDER =
-            Attributes.NONE.withRequestDigest(Bytes.wrap(new byte[Attributes.PLAIN_REQUEST_DIGEST_BYTES]));
+    private static final Bytes DIGEST_PLACEHOLDER = Bytes.wrap(new byte[Attributes.PLAIN_REQUEST_DIGEST_BYTES]);
 
     private final InstructionTable table;
     private final GatewayDriver driver;
     private final GatewayPorts ports;
     private final List<Submission> resumedSubmissions = new ArrayList<>();
 
-    private Gateway(GatewayPorts ports, InstructionTable table, GatewayDriver driver) {
+    /** Null in a simulation. */
+    private final @Nullable InstructionSealer sealer;
+
+    private Gateway(GatewayPorts ports, InstructionTable table, GatewayDriver driver, @Nullable InstructionSealer sealer) {
+        this.sealer = sealer;
         this.table = table;
         this.driver = driver;
         this.ports = ports;
@@ -60,29 +69,31 @@ public final class Gateway implements AutoCloseable {
             GatewaySettings settings,
             GatewayStart start,
             Consumer<Receipt> receiptListener) {
-        return open(createPorts(context, credentials), settings, start, receiptListener);
+        return open(createPorts(context, credentials), settings, start, receiptListener, new InstructionSealer(context, credentials));
     }
 
     /** Runs a gateway in a simulation. Like the internal packages, this method may change in any release. */
     public static Gateway open(
             GatewayPorts ports, GatewaySettings settings, GatewayStart start, Consumer<Receipt> receiptListener) {
+        return open(ports, settings, start, receiptListener, null);
+    }
+
+    private static Gateway open(
+            GatewayPorts ports, GatewaySettings settings, GatewayStart start, Consumer<Receipt> receiptListener, @Nullable InstructionSealer sealer) {
         ProtocolParameters parameters = ports.getCommittee().parameters();
         InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
         GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
-        Gateway gateway = new Gateway(ports, table, driver);
+        Gateway gateway = new Gateway(ports, table, driver, sealer);
+        Map<Long, PreparedInstruction> resent = new HashMap<>(start.resentInstructions());
         start.resentPayloads()
-                .forEach((sequence, payload) -> gateway.checkPayload(
-                        payload, createAttributes(start.resentDeadlines().get(sequence))));
-        Set<Long> openSequences = new TreeSet<>(start.resentPayloads().keySet());
+                .forEach((sequence, payload) -> resent.put(
+                        sequence, gateway.preparePublic(payload, start.resentDeadlines().get(sequence))));
+        resent.values().forEach(instruction -> gateway.checkInstruction(instruction, Bytes.EMPTY));
+        Set<Long> openSequences = new TreeSet<>(resent.keySet());
         openSequences.addAll(start.cancelledSequences());
         // The table is complete before the receipt stream starts, or a receipt could miss its instruction.
         List<PendingInstruction> resumed = openSequences.stream()
-                .map(sequence -> table.addInstruction(new PendingInstruction(
-                        sequence,
-                        start.resentPayloads().get(sequence),
-                        createAttributes(start.resentDeadlines().get(sequence)),
-                        true,
-                        false)))
+                .map(sequence -> table.addInstruction(createResumed(sequence, resent.get(sequence))))
                 .toList();
         driver.start();
         for (PendingInstruction instruction : resumed) {
@@ -123,9 +134,35 @@ public final class Gateway implements AutoCloseable {
 
     /** Combines {@link #submit(Bytes, Instant)} and {@link #submit(Bytes, LongConsumer)}. */
     public Submission submit(Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
-        Attributes attributes = createAttributes(deadline);
-        checkPayload(payload, DIGEST_PLACEHOLDER.withDeadlineMillis(attributes.getDeadlineMillis()));
-        PendingInstruction instruction = table.addNext(GatewayStart.copyPayload(payload), attributes);
+        return submit(preparePublic(payload, deadline), sequenceRecorder);
+    }
+
+    /** Like {@link #submit(Bytes)}, for the result of {@link #sealInstruction}, whose exceptions it also has. */
+    public Submission submit(Instruction instruction) {
+        return submit(sealInstruction(instruction), sequence -> {});
+    }
+
+    /**
+     * Checks the recipients and seals the payload, unless the instruction is public or unsealed. It signs nothing. It waits for
+     * the cluster, usually for a round trip, at the first call and after a member has published a key; and for a block before it
+     * refuses a recipient. In a callback it throws UNAVAILABLE instead.
+     *
+     * @throws ClientException MALFORMED if a recipient is no member, a party has no encryption key or the payload is too large;
+     *     UNAVAILABLE if the cluster does not answer within 10 s
+     */
+    public PreparedInstruction sealInstruction(Instruction instruction) {
+        PreparedInstruction prepared = getSealer().waitForPreparation(instruction);
+        checkPayloadSize(
+                instruction.payload(),
+                getSealer().computeOverheadBytes(instruction),
+                prepared.attributes().withRequestDigest(DIGEST_PLACEHOLDER));
+        return prepared;
+    }
+
+    /** Like {@link #submit(Bytes, LongConsumer)}. The application saves prepared together with the number. */
+    public Submission submit(PreparedInstruction prepared, LongConsumer sequenceRecorder) {
+        checkInstruction(prepared, DIGEST_PLACEHOLDER);
+        PendingInstruction instruction = table.addNext(prepared.payload(), prepared.attributes());
         table.cancelSkippedSequences().forEach(skipped -> driver.addRequest(skipped, true));
         boolean isRecorded = false;
         try {
@@ -149,10 +186,14 @@ public final class Gateway implements AutoCloseable {
 
     /** Combines {@link #submit(long, Bytes)} and {@link #submit(Bytes, Instant)}. */
     public Submission submit(long sequence, Bytes payload, @Nullable Instant deadline) {
+        return submit(sequence, preparePublic(payload, deadline));
+    }
+
+    /** Like {@link #submit(long, Bytes)}. A repetition must pass the saved instruction, because one that is sealed again conflicts. */
+    public Submission submit(long sequence, PreparedInstruction prepared) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
-        Attributes attributes = createAttributes(deadline);
-        checkPayload(payload, attributes);
-        PendingInstruction instruction = table.addSupplied(sequence, GatewayStart.copyPayload(payload), attributes);
+        checkInstruction(prepared, Bytes.EMPTY);
+        PendingInstruction instruction = table.addSupplied(sequence, prepared.payload(), prepared.attributes());
         driver.addRequest(instruction, false);
         return instruction.toSubmission();
     }
@@ -191,6 +232,11 @@ public final class Gateway implements AutoCloseable {
         return GuardedFuture.createCopy(driver.getConnectionFuture());
     }
 
+    /** Completes once the members' encryption keys are fetched, so that the first {@link #sealInstruction} need not wait. */
+    public CompletableFuture<Void> waitForKeyDirectory() {
+        return getSealer().fetchDirectory().thenAccept(directory -> {});
+    }
+
     /** Completes with the reason once the gateway has closed, by itself or through {@link #close}. */
     public CompletableFuture<ClientException> waitForTermination() {
         return GuardedFuture.createCopy(driver.getTerminationFuture());
@@ -221,26 +267,38 @@ public final class Gateway implements AutoCloseable {
         return new NetworkGatewayPorts(context, credentials);
     }
 
-    private static Attributes createAttributes(@Nullable Instant deadline) {
-        if (deadline == null) {
-            return Attributes.NONE;
-        }
-        Instant latest = Instant.ofEpochMilli(ByteReader.MAX_COUNTER);
-        if (deadline.isBefore(Instant.EPOCH) || deadline.isAfter(latest)) {
-            throw new IllegalArgumentException(
-                    "deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + latest);
-        }
-        return Attributes.NONE.withDeadlineMillis(deadline.toEpochMilli());
+    private static PendingInstruction createResumed(long sequence, @Nullable PreparedInstruction resent) {
+        return resent == null
+                ? new PendingInstruction(sequence, null, Attributes.NONE, true, false)
+                : new PendingInstruction(sequence, resent.payload(), resent.attributes(), true, false);
     }
 
-    private void checkPayload(Bytes payload, Attributes attributes) {
+    private PreparedInstruction preparePublic(Bytes payload, @Nullable Instant deadline) {
+        return PreparedInstruction.createUnsealed(
+                driver.gatewayId, Instruction.createPublic(payload).withDeadline(deadline));
+    }
+
+    private InstructionSealer getSealer() {
+        return Objects.requireNonNull(sealer, "a simulated gateway takes only prepared instructions");
+    }
+
+    private void checkInstruction(PreparedInstruction instruction, Bytes requestDigest) {
+        if (!instruction.gatewayId().equals(driver.gatewayId)) {
+            throw new IllegalArgumentException("the instruction was prepared for gatewayId=" + instruction.gatewayId()
+                    + "; expected " + driver.gatewayId);
+        }
+        checkPayloadSize(instruction.payload(), 0, instruction.attributes().withRequestDigest(requestDigest));
+    }
+
+    private void checkPayloadSize(Bytes payload, int sealingBytes, Attributes attributes) {
         Committee committee = ports.getCommittee();
         int maxPayloadBytes =
-                Envelope.computeMaxPayloadBytes(committee.parameters(), committee.getWireFormat(), attributes);
+                Envelope.computeMaxPayloadBytes(committee.parameters(), committee.getWireFormat(), attributes) - sealingBytes;
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,
-                    "payloadBytes=" + payload.getLength() + "; expected at most " + maxPayloadBytes);
+                    "payloadBytes=" + payload.getLength() + "; expected at most " + maxPayloadBytes
+                            + (sealingBytes == 0 ? "" : ", because sealing adds " + sealingBytes));
         }
     }
 }

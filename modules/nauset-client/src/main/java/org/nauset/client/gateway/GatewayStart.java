@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.sealing.PreparedInstruction;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,7 +15,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
- * Where a gateway resumes. Every assigned sequence number without an acknowledged receipt belongs in one of the two
+ * Where a gateway resumes. Every assigned sequence number without an acknowledged receipt belongs in one of the
  * collections; a number left out remains a gap, which blocks the gateway once the sequence window is full.
  *
  * @param nextOrdinal the ordinal after the last receipt that the application has durably acknowledged
@@ -22,13 +23,15 @@ import org.nauset.protocol.encoding.Bytes;
  * @param resentPayloads the open instructions to submit again, by sequence number
  * @param cancelledSequences the open instructions to cancel; their outcome tells whether they were final already
  * @param resentDeadlines the original deadline of each resent instruction that has one
+ * @param resentInstructions like resentPayloads, for the saved results of {@link Gateway#sealInstruction}
  */
 public record GatewayStart(
         long nextOrdinal,
         long nextSequence,
         Map<Long, Bytes> resentPayloads,
         Set<Long> cancelledSequences,
-        Map<Long, Instant> resentDeadlines) {
+        Map<Long, Instant> resentDeadlines,
+        Map<Long, PreparedInstruction> resentInstructions) {
 
     /** For a key that has never submitted. */
     public static final GatewayStart FIRST_USE = new GatewayStart(0, 0, Map.of(), Set.of());
@@ -48,6 +51,19 @@ public record GatewayStart(
         if (!resentPayloads.keySet().containsAll(resentDeadlines.keySet())) {
             throw new IllegalArgumentException("resentDeadlines has a sequence number that resentPayloads lacks");
         }
+        resentInstructions = Map.copyOf(resentInstructions);
+        for (long sequence : resentInstructions.keySet()) {
+            checkBelow("resentSequence", sequence, nextSequence);
+            if (resentPayloads.containsKey(sequence)) {
+                throw new IllegalArgumentException("sequence=" + sequence + " is in resentPayloads and in resentInstructions");
+            }
+        }
+    }
+
+    /** For instructions without recipients. */
+    public GatewayStart(
+            long nextOrdinal, long nextSequence, Map<Long, Bytes> resentPayloads, Set<Long> cancelledSequences, Map<Long, Instant> resentDeadlines) {
+        this(nextOrdinal, nextSequence, resentPayloads, cancelledSequences, resentDeadlines, Map.of());
     }
 
     /** For instructions without deadlines. */
@@ -71,6 +87,10 @@ public record GatewayStart(
                 timeout,
                 () -> {},
                 runner -> new StartDiscovery(context, credentials, runner).discoverStart());
+    }
+
+    public GatewayStart withResentInstructions(Map<Long, PreparedInstruction> instructions) {
+        return new GatewayStart(nextOrdinal, nextSequence, resentPayloads, cancelledSequences, resentDeadlines, instructions);
     }
 
     /** The application may reuse the array that it has wrapped. */

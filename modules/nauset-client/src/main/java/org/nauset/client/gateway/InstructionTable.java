@@ -56,7 +56,7 @@ final class InstructionTable {
         return addInstruction(new PendingInstruction(nextSequence, payload, attributes, false, false));
     }
 
-    /** Returns the open instruction with this number if it has the same payload and deadline. */
+    /** Returns the open instruction with this number if it has the same payload, deadline and recipients. */
     synchronized PendingInstruction addSupplied(long sequence, Bytes payload, Attributes attributes) {
         PendingInstruction existing = instructions.get(sequence);
         if (existing == null) {
@@ -66,9 +66,9 @@ final class InstructionTable {
                     new PendingInstruction(sequence, payload, attributes, true, usedSequences.contains(sequence)));
         }
         if (!payload.equals(existing.payload)
-                || attributes.getDeadlineMillis() != existing.attributes.getDeadlineMillis()) {
+                || !attributes.equals(existing.attributes.withRequestDigest(Bytes.EMPTY))) {
             throw new IllegalArgumentException(
-                    "sequence=" + sequence + " is in flight with another payload or deadline");
+                    "sequence=" + sequence + " is in flight with another payload or deadline, or other recipients");
         }
         return existing;
     }

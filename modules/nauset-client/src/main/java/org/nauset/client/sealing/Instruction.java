@@ -1,5 +1,6 @@
 package org.nauset.client.sealing;
 
+import org.nauset.protocol.envelope.Envelope;
 import java.time.Instant;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ public record Instruction(Bytes payload, Set<Integer> recipients, boolean isSeal
     /** @param newDeadline null for none */
     public Instruction withDeadline(@Nullable Instant newDeadline) {
         return new Instruction(payload, recipients, isSealed, newDeadline);
+    }
+
+    long getDeadlineMillis() {
+        return deadline == null ? Envelope.NO_DEADLINE : deadline.toEpochMilli();
     }
 
     private static void checkRecipientCount(Set<Integer> recipients, int minCount) {

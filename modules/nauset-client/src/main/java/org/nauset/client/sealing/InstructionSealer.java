@@ -1,12 +1,13 @@
 package org.nauset.client.sealing;
 
+import org.nauset.client.concurrent.CallbackGuard;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.protocol.api.v1.ErrorCode;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Attributes;
@@ -18,7 +19,7 @@ import org.nauset.protocol.sealing.SealedPayload;
 import org.nauset.protocol.sealing.SealingContext;
 import org.nauset.protocol.version.ProtocolRules;
 
-/** Checks the recipients of one gateway's instructions, and seals the payloads. Thread-safe; no method blocks. */
+/** Checks the recipients of one gateway's instructions, and seals the payloads. Thread-safe. */
 public final class InstructionSealer {
     private final ClientContext context;
     private final Credentials credentials;
@@ -66,6 +67,26 @@ public final class InstructionSealer {
                 });
     }
 
+    /**
+     * Waits for {@link #prepareInstruction} if necessary. One of the library's own threads cannot wait, and gets UNAVAILABLE
+     * while the cluster is asked.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The caller's retry finds the fetched directory.
+    public PreparedInstruction waitForPreparation(Instruction instruction) {
+        PreparedInstruction prepared = tryPrepareInstruction(instruction);
+        if (prepared != null) {
+            return prepared;
+        } else if (CallbackGuard.mayBlock()) {
+            return ClientException.joinCall(prepareInstruction(instruction));
+        }
+        String refusal = findRefusal(instruction, directoryClient.getDirectory());
+        prepareInstruction(instruction);
+        throw new ClientException(
+                ErrorCode.UNAVAILABLE,
+                "a callback cannot wait for the cluster's current members and encryption keys; submit again"
+                        + (refusal == null ? "" : " (as far as known, " + refusal + ")"));
+    }
+
     /** See {@link KeyDirectoryClient#fetchCurrentDirectory}. */
     public CompletableFuture<KeyDirectory> fetchDirectory() {
         return directoryClient.fetchCurrentDirectory(credentials);
@@ -108,18 +129,11 @@ public final class InstructionSealer {
     }
 
     private PreparedInstruction encodeInstruction(Instruction instruction, KeyDirectory directory) {
-        Attributes attributes = Attributes.NONE;
-        Bytes payload;
-        if (instruction.isSealed()) {
-            SealedPayload sealed = payloadSealer.sealPayload(directory, instruction.recipients(), instruction.payload());
-            attributes = sealed.attributes();
-            payload = sealed.payload();
-        } else {
-            attributes = attributes.withRecipients(instruction.recipients());
-            payload = Bytes.wrap(instruction.payload().toByteArray());
+        if (!instruction.isSealed()) {
+            return PreparedInstruction.createUnsealed(gatewayId, instruction);
         }
-        Instant deadline = instruction.deadline();
+        SealedPayload sealed = payloadSealer.sealPayload(directory, instruction.recipients(), instruction.payload());
         return new PreparedInstruction(
-                gatewayId, deadline == null ? attributes : attributes.withDeadlineMillis(deadline.toEpochMilli()), payload);
+                gatewayId, sealed.attributes().withDeadlineMillis(instruction.getDeadlineMillis()), sealed.payload());
     }
 }

@@ -18,7 +18,7 @@ import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.internal.query.QueryRunner;
 import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.transport.ValidatorConnection;
-import org.nauset.protocol.api.v1.ErrorCode;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.sealing.KeyDirectory;
@@ -129,8 +129,13 @@ public final class KeyDirectoryClient {
     }
 
     private KeyDirectory runConfirmedFetch(Credentials credentials) {
+        return confirmDirectory(credentials, FETCH_TIMEOUT);
+    }
+
+    /** The blocking form of {@link #fetchConfirmedDirectory}. */
+    KeyDirectory confirmDirectory(Credentials credentials, Duration timeout) {
         checkOpen();
-        EndPositionQuery.findEnd(context, credentials, FETCH_TIMEOUT);
+        EndPositionQuery.findEnd(context, credentials, timeout);
         BlockHeader header = context.getVerifier().getNewestHeader();
         return coversHeader(getDirectory(), header)
                 ? getDirectory()
@@ -153,7 +158,7 @@ public final class KeyDirectoryClient {
     }
 
     /** Of two verified directories, one is a prefix of the other. */
-    private CompletableFuture<KeyDirectory> downloadDirectory(ValidatorConnection connection) {
+    CompletableFuture<KeyDirectory> downloadDirectory(ValidatorConnection connection) {
         return new DirectoryDownload(context, connection, getDirectory())
                 .requestPages()
                 .thenApply(downloaded -> directory.updateAndGet(

@@ -14,12 +14,24 @@ import org.nauset.protocol.envelope.EntryKind;
  *
  * @param gatewayId the only gateway that may submit it, because the parties find it invalid under any other
  * @param attributes the deadline, recipients and directory version, where it has them
- * @param payload ciphertext if the instruction is sealed
+ * @param payload ciphertext if the instruction is sealed. A gateway does not copy it.
  */
 public record PreparedInstruction(Digest gatewayId, Attributes attributes, Bytes payload) {
     public PreparedInstruction {
         MalformedException.checkRange(
                 "requestDigestBytes", attributes.getRequestDigest().getLength(), 0, 0);
+    }
+
+    /** Copies the payload, and does not check that the recipients are members. */
+    public static PreparedInstruction createUnsealed(Digest gatewayId, Instruction instruction) {
+        if (instruction.isSealed()) {
+            throw new IllegalArgumentException("a sealed instruction needs Gateway.sealInstruction");
+        }
+        Attributes attributes = Attributes.NONE.withDeadlineMillis(instruction.getDeadlineMillis());
+        return new PreparedInstruction(
+                gatewayId,
+                instruction.recipients().isEmpty() ? attributes : attributes.withRecipients(instruction.recipients()),
+                Bytes.wrap(instruction.payload().toByteArray()));
     }
 
     /** @throws MalformedException unless encoded is a result of {@link #encode} */

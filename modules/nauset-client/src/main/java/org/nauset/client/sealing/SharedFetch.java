@@ -9,9 +9,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.client.internal.transport.CallbackGuard;
-import org.nauset.client.internal.transport.GuardedFuture;
-import org.nauset.protocol.api.v1.ErrorCode;
+import org.nauset.client.concurrent.CallbackGuard;
+import org.nauset.client.concurrent.GuardedFuture;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.KeyDirectory;
 
 /**

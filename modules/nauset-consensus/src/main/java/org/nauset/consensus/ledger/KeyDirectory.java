@@ -15,9 +15,6 @@ import org.nauset.protocol.envelope.KeyPublication;
 
 /** Every published encryption key, in final order. The directory's version is their count. The consensus thread writes it; {@link #findPublications} is thread-safe. */
 final class KeyDirectory {
-    /** A protocol rule. It bounds the growth of snapshots, which hold every key. */
-    static final int MAX_KEYS_PER_MEMBER_AND_EPOCH = 64;
-
     /** @param digest that of the directory that ends with this key */
     private record PublishedKey(int epoch, KeyPublication publication, Digest digest) {}
 
@@ -52,7 +49,7 @@ final class KeyDirectory {
         MemberKeys member = getMemberKeys(envelope.decodeKeyPublication().memberIndex());
         if (envelope.getFirstSequence() < member.keyCount()) {
             return EnvelopeOutcome.FINAL;
-        } else if (member.countKeysInEpoch(epoch) >= MAX_KEYS_PER_MEMBER_AND_EPOCH) {
+        } else if (member.countKeysInEpoch(epoch) >= KeyPublication.MAX_KEYS_PER_MEMBER_AND_EPOCH) {
             return EnvelopeOutcome.REGISTRY_FULL;
         }
         return envelope.getFirstSequence() > member.keyCount() ? EnvelopeOutcome.OUT_OF_ORDER : null;

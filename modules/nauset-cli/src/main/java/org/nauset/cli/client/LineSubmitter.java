@@ -1,12 +1,8 @@
 package org.nauset.cli.client;
 
-import java.util.function.Function;
-import org.nauset.client.sealing.Instruction;
-import org.nauset.client.sealing.PreparedInstruction;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -15,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.admin.CommandException;
@@ -26,6 +23,8 @@ import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewayClaim;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -129,7 +128,10 @@ final class LineSubmitter {
                 // The line stays in the report, which names it as never final.
                 writeOutput(() -> output.writeLine(ReceiptJson.formatReceipt(outcome.receipt())));
                 if (!hasFailed()) {
-                    stopSubmitting("line " + lineNumber + (outcome.status() == Outcome.Status.EXPIRED ? " has expired" : " is undeliverable: a recipient has left, or a party has retired its key"));
+                    stopSubmitting("line " + lineNumber
+                            + (outcome.status() == Outcome.Status.EXPIRED
+                                    ? " has expired"
+                                    : " is undeliverable: a recipient has left, or a party has retired its key"));
                 }
             } else if (!hasFailed()) {
                 stopSubmitting(

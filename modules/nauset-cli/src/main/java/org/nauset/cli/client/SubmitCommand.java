@@ -1,31 +1,31 @@
 package org.nauset.cli.client;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
-import java.time.Instant;
-import java.util.function.Function;
-import org.nauset.client.ClientException;
-import org.nauset.client.sealing.Instruction;
-import org.nauset.client.sealing.RecipientNames;
-import org.nauset.protocol.encoding.Bytes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
+import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewayClaim;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.RecipientNames;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -60,7 +60,8 @@ public final class SubmitCommand implements Callable<Integer> {
     @Option(
             names = "--to",
             paramLabel = "MEMBER[,MEMBER]",
-            description = "Seals each line for up to 8 members, and delivers it to their inboxes. A member is a name or index:N.")
+            description =
+                    "Seals each line for up to 8 members, and delivers it to their inboxes. A member is a name or index:N.")
     List<String> recipientLists = new ArrayList<>();
 
     @Option(names = "--unsealed", description = "With --to: delivers each line, but lets every member read it.")
@@ -102,7 +103,13 @@ public final class SubmitCommand implements Callable<Integer> {
                         isBase64);
                 try (Gateway gateway = Gateway.open(context, credentials, settings, start, this::recordReceipt)) {
                     LineSubmitter submitter = new LineSubmitter(
-                            gateway, claim, start.nextSequence(), highestFinalSequence::get, input, timeout, instructionFactory);
+                            gateway,
+                            claim,
+                            start.nextSequence(),
+                            highestFinalSequence::get,
+                            input,
+                            timeout,
+                            instructionFactory);
                     return submitter.submitLines() ? ExitCode.OK : ExitCode.SOFTWARE;
                 }
             }

@@ -1,12 +1,9 @@
 package org.nauset.cli.enrolment;
 
-import org.jspecify.annotations.Nullable;
-import org.nauset.client.sealing.KeyPublisher;
-import org.nauset.protocol.envelope.KeyPublication;
-import org.nauset.protocol.sealing.Keyring;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.nauset.admin.CommandException;
 import org.nauset.admin.UsageException;
 import org.nauset.admin.enrolment.ClientFiles;
@@ -22,12 +19,15 @@ import org.nauset.client.member.MemberClient;
 import org.nauset.client.reader.HistoryClient;
 import org.nauset.client.reader.RegisteredClient;
 import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.client.sealing.KeyPublisher;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
+import org.nauset.protocol.sealing.Keyring;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +38,8 @@ import picocli.CommandLine.Parameters;
         name = "member",
         description = "Manages a member's gateways, readers and encryption keys on the running cluster.")
 public final class MemberCommand {
-    private static final String KEYRING_DESCRIPTION = "The directory of the member's private encryption keys. It is created if missing.";
+    private static final String KEYRING_DESCRIPTION =
+            "The directory of the member's private encryption keys. It is created if missing.";
 
     record ClientLine(
             Bytes clientId,
@@ -143,7 +144,8 @@ public final class MemberCommand {
         Keyring keyring = Keyring.openOrCreate(keyringDirectory);
         Bytes publicKey = keyring.createKey();
         try (StandardOutput output = new StandardOutput()) {
-            output.writeJsonLine(new CreatedKeyLine(publicKey, keyring.getKeyFile(publicKey).toString()));
+            output.writeJsonLine(
+                    new CreatedKeyLine(publicKey, keyring.getKeyFile(publicKey).toString()));
         }
     }
 
@@ -156,7 +158,8 @@ public final class MemberCommand {
                     Path keyringDirectory,
             @Option(
                             names = "--retire-previous",
-                            description = "After a theft or loss: makes instructions for the previous key undeliverable.")
+                            description =
+                                    "After a theft or loss: makes instructions for the previous key undeliverable.")
                     boolean retiresPrevious,
             @Option(
                             names = "--public-key",
@@ -174,10 +177,14 @@ public final class MemberCommand {
             Keyring keyring = Keyring.openOrCreate(keyringDirectory);
             KeyPublisher.PublishedKey key = publicKeyHex == null
                     ? publisher.publishKey(keyring, retiresPrevious, options.getTimeout())
-                    : publisher.publishKey(keyring, Bytes.parseHex(publicKeyHex), retiresPrevious, options.getTimeout());
+                    : publisher.publishKey(
+                            keyring, Bytes.parseHex(publicKeyHex), retiresPrevious, options.getTimeout());
             KeyPublication publication = key.publication();
             output.writeJsonLine(new KeyLine(
-                    publication.memberIndex(), publication.publicKey(), publication.retiresPrevious(), key.directoryVersion()));
+                    publication.memberIndex(),
+                    publication.publicKey(),
+                    publication.retiresPrevious(),
+                    key.directoryVersion()));
             System.err.printf(
                     "Published. Back up %s, and give it to each of the member's inbox readers.%n",
                     keyring.getKeyFile(publication.publicKey()));

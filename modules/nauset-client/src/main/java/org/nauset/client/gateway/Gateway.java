@@ -1,15 +1,12 @@
 package org.nauset.client.gateway;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import org.nauset.client.sealing.Instruction;
-import org.nauset.client.sealing.InstructionSealer;
-import org.nauset.client.sealing.PreparedInstruction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +19,9 @@ import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.GuardedFuture;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.transport.NetworkGatewayPorts;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.InstructionSealer;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
@@ -51,7 +51,8 @@ public final class Gateway implements AutoCloseable {
     /** Null in a simulation. */
     private final @Nullable InstructionSealer sealer;
 
-    private Gateway(GatewayPorts ports, InstructionTable table, GatewayDriver driver, @Nullable InstructionSealer sealer) {
+    private Gateway(
+            GatewayPorts ports, InstructionTable table, GatewayDriver driver, @Nullable InstructionSealer sealer) {
         this.sealer = sealer;
         this.table = table;
         this.driver = driver;
@@ -69,7 +70,12 @@ public final class Gateway implements AutoCloseable {
             GatewaySettings settings,
             GatewayStart start,
             Consumer<Receipt> receiptListener) {
-        return open(createPorts(context, credentials), settings, start, receiptListener, new InstructionSealer(context, credentials));
+        return open(
+                createPorts(context, credentials),
+                settings,
+                start,
+                receiptListener,
+                new InstructionSealer(context, credentials));
     }
 
     /** Runs a gateway in a simulation. Like the internal packages, this method may change in any release. */
@@ -79,7 +85,11 @@ public final class Gateway implements AutoCloseable {
     }
 
     private static Gateway open(
-            GatewayPorts ports, GatewaySettings settings, GatewayStart start, Consumer<Receipt> receiptListener, @Nullable InstructionSealer sealer) {
+            GatewayPorts ports,
+            GatewaySettings settings,
+            GatewayStart start,
+            Consumer<Receipt> receiptListener,
+            @Nullable InstructionSealer sealer) {
         ProtocolParameters parameters = ports.getCommittee().parameters();
         InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
         GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
@@ -87,7 +97,8 @@ public final class Gateway implements AutoCloseable {
         Map<Long, PreparedInstruction> resent = new HashMap<>(start.resentInstructions());
         start.resentPayloads()
                 .forEach((sequence, payload) -> resent.put(
-                        sequence, gateway.preparePublic(payload, start.resentDeadlines().get(sequence))));
+                        sequence,
+                        gateway.preparePublic(payload, start.resentDeadlines().get(sequence))));
         resent.values().forEach(instruction -> gateway.checkInstruction(instruction, Bytes.EMPTY));
         Set<Long> openSequences = new TreeSet<>(resent.keySet());
         openSequences.addAll(start.cancelledSequences());
@@ -293,7 +304,8 @@ public final class Gateway implements AutoCloseable {
     private void checkPayloadSize(Bytes payload, int sealingBytes, Attributes attributes) {
         Committee committee = ports.getCommittee();
         int maxPayloadBytes =
-                Envelope.computeMaxPayloadBytes(committee.parameters(), committee.getWireFormat(), attributes) - sealingBytes;
+                Envelope.computeMaxPayloadBytes(committee.parameters(), committee.getWireFormat(), attributes)
+                        - sealingBytes;
         if (payload.getLength() > maxPayloadBytes) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

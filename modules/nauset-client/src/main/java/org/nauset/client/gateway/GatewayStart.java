@@ -1,6 +1,5 @@
 package org.nauset.client.gateway;
 
-import org.nauset.client.sealing.PreparedInstruction;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,6 +10,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.internal.query.QueryRunner;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -55,14 +55,19 @@ public record GatewayStart(
         for (long sequence : resentInstructions.keySet()) {
             checkBelow("resentSequence", sequence, nextSequence);
             if (resentPayloads.containsKey(sequence)) {
-                throw new IllegalArgumentException("sequence=" + sequence + " is in resentPayloads and in resentInstructions");
+                throw new IllegalArgumentException(
+                        "sequence=" + sequence + " is in resentPayloads and in resentInstructions");
             }
         }
     }
 
     /** For instructions without recipients. */
     public GatewayStart(
-            long nextOrdinal, long nextSequence, Map<Long, Bytes> resentPayloads, Set<Long> cancelledSequences, Map<Long, Instant> resentDeadlines) {
+            long nextOrdinal,
+            long nextSequence,
+            Map<Long, Bytes> resentPayloads,
+            Set<Long> cancelledSequences,
+            Map<Long, Instant> resentDeadlines) {
         this(nextOrdinal, nextSequence, resentPayloads, cancelledSequences, resentDeadlines, Map.of());
     }
 
@@ -90,7 +95,8 @@ public record GatewayStart(
     }
 
     public GatewayStart withResentInstructions(Map<Long, PreparedInstruction> instructions) {
-        return new GatewayStart(nextOrdinal, nextSequence, resentPayloads, cancelledSequences, resentDeadlines, instructions);
+        return new GatewayStart(
+                nextOrdinal, nextSequence, resentPayloads, cancelledSequences, resentDeadlines, instructions);
     }
 
     /** The application may reuse the array that it has wrapped. */

@@ -8,14 +8,14 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.grpc.DirectoryPage;
-import org.nauset.protocol.grpc.GetDirectoryRequest;
-import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.grpc.DirectoryPage;
+import org.nauset.protocol.grpc.GetDirectoryRequest;
+import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.sealing.KeyDirectory;
 
 /** Extends a verified directory from one validator, which can give an old result but no false one. */
@@ -47,14 +47,16 @@ final class DirectoryDownload {
         try {
             // The limit bounds the memory that unverified pages take.
             Committee committee = context.getCommittee();
-            long maxVersion =
-                    (committee.epoch() + 1L) * committee.nextMemberIndex() * KeyPublication.MAX_KEYS_PER_MEMBER_AND_EPOCH;
+            long maxVersion = (committee.epoch() + 1L)
+                    * committee.nextMemberIndex()
+                    * KeyPublication.MAX_KEYS_PER_MEMBER_AND_EPOCH;
             MalformedException.checkRange("directoryVersion", page.getVersion(), 0, maxVersion);
             ByteReader reader = new ByteReader(ApiMessages.toBytes(page.getPublications()));
             while (reader.getRemainingBytes() > 0 && getReceivedVersion() < page.getVersion()) {
                 newPublications.add(KeyPublication.read(reader));
             }
-            if (getReceivedVersion() < page.getVersion() && !page.getPublications().isEmpty()) {
+            if (getReceivedVersion() < page.getVersion()
+                    && !page.getPublications().isEmpty()) {
                 return requestPages();
             }
             if (page.getCheckpoint().isEmpty()) {
@@ -72,12 +74,14 @@ final class DirectoryDownload {
         // A lagging validator certifies a prefix, which suffices only if it has added nothing.
         if (certifiedVersion < 0 || (!newPublications.isEmpty() && certifiedVersion != directory.getVersion())) {
             throw new MalformedException("the keys of directoryVersion=" + directory.getVersion()
-                    + " do not have the digest of the checkpoint at height=" + checkpoint.header().height());
+                    + " do not have the digest of the checkpoint at height="
+                    + checkpoint.header().height());
         }
         return context.verifyCheckpoint(checkpoint).thenApply(isValid -> {
             if (!isValid) {
                 throw ClientException.createForInvalidReply(
-                        connection.getValidatorIndex(), new MalformedException("the checkpoint's signature is invalid"));
+                        connection.getValidatorIndex(),
+                        new MalformedException("the checkpoint's signature is invalid"));
             }
             return directory;
         });

@@ -1,12 +1,12 @@
 package org.nauset.client.sealing;
 
-import org.nauset.protocol.envelope.Envelope;
 import java.time.Instant;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Member;
 
 /**
@@ -17,7 +17,11 @@ import org.nauset.protocol.genesis.Member;
  * @param isSealed if true, only the recipients and the sender's member can read the payload
  * @param deadline null, or the latest block time at which it may become final
  */
-public record Instruction(Bytes payload, Set<Integer> recipients, boolean isSealed, @Nullable Instant deadline) {
+public record Instruction(
+        Bytes payload,
+        Set<Integer> recipients,
+        boolean isSealed,
+        @Nullable Instant deadline) {
     private static final Instant MAX_DEADLINE = Instant.ofEpochMilli(ByteReader.MAX_COUNTER);
 
     public Instruction {

@@ -1,18 +1,15 @@
 package org.nauset.client.sealing;
 
-import org.nauset.client.concurrent.CallbackGuard;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.encoding.Bytes;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.nauset.protocol.sealing.PayloadSealer;
 import org.nauset.protocol.sealing.SealedPayload;
@@ -100,7 +97,8 @@ public final class InstructionSealer {
     private @Nullable String findRefusal(Instruction instruction, KeyDirectory directory) {
         Committee committee = context.getCommittee();
         if (!instruction.recipients().isEmpty() && !committee.getRules().hasAttributes()) {
-            return "recipients need protocolVersion=" + ProtocolRules.SESSION_VERSION + ", but the cluster runs protocolVersion="
+            return "recipients need protocolVersion=" + ProtocolRules.SESSION_VERSION
+                    + ", but the cluster runs protocolVersion="
                     + committee.getRules().version();
         }
         for (int recipientIndex : instruction.recipients()) {

@@ -11,14 +11,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
-import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.query.CompletionRule;
 import org.nauset.client.internal.query.EndPositionQuery;
 import org.nauset.client.internal.query.QueryRunner;
 import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.transport.ValidatorConnection;
-import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.sealing.KeyDirectory;
@@ -152,7 +150,9 @@ public final class KeyDirectoryClient {
                 runner -> runner.runQuery(
                         this::downloadDirectory,
                         new CompletionRule<KeyDirectory, KeyDirectory>(
-                                1, Integer.MAX_VALUE, (validatorIndex, reply) -> isSufficient.test(reply) ? reply : null),
+                                1,
+                                Integer.MAX_VALUE,
+                                (validatorIndex, reply) -> isSufficient.test(reply) ? reply : null),
                         FETCH_SCHEDULE,
                         () -> "no validator has supplied the current encryption keys"));
     }

@@ -16,13 +16,13 @@ import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.SubmitRequest;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.nauset.protocol.sealing.Keyring;
 import org.nauset.protocol.version.ProtocolRules;
@@ -63,7 +63,8 @@ public final class KeyPublisher {
             throw new ClientException(
                     ErrorCode.MALFORMED,
                     "the keyring has the unpublished publicKeys=%s; select one with --public-key"
-                            .formatted(unpublishedKeys.stream().map(Bytes::toHex).toList()));
+                            .formatted(
+                                    unpublishedKeys.stream().map(Bytes::toHex).toList()));
         }
         Bytes publicKey = unpublishedKeys.isEmpty() ? keyring.createKey() : unpublishedKeys.get(0);
         return submitPublication(
@@ -91,7 +92,8 @@ public final class KeyPublisher {
             if (!retiresPrevious || newest.publication().retiresPrevious()) {
                 return newest;
             }
-        } else if (ownKeys.stream().anyMatch(key -> key.publication().publicKey().equals(publicKey))) {
+        } else if (ownKeys.stream()
+                .anyMatch(key -> key.publication().publicKey().equals(publicKey))) {
             // A late repetition must not bring back a key that was retired after a theft.
             throw new ClientException(
                     ErrorCode.MALFORMED,
@@ -120,13 +122,15 @@ public final class KeyPublisher {
         int sequence = directory.getKeyCount(memberIndex);
         Envelope envelope =
                 Envelope.signKeyPublication(context.getSigningContext(), credentials.getKey(), sequence, publication);
-        String repetition = "repeat with --public-key " + publication.publicKey().toHex();
+        String repetition =
+                "repeat with --public-key " + publication.publicKey().toHex();
         KeyDirectory result = QueryRunner.runCall(context, credentials, timeout, () -> {}, runner -> {
             Map<ValidatorConnection, CompletableFuture<?>> acceptances = new HashMap<>();
             return runner.runQuery(
                     connection -> acceptances
                             .computeIfAbsent(connection, unused -> submitEnvelope(connection, envelope))
-                            .thenCompose(accepted -> context.getKeyDirectoryClient().downloadDirectory(connection)),
+                            .thenCompose(
+                                    accepted -> context.getKeyDirectoryClient().downloadDirectory(connection)),
                     new CompletionRule<KeyDirectory, KeyDirectory>(
                             1,
                             Integer.MAX_VALUE,

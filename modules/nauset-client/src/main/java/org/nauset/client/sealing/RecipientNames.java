@@ -11,11 +11,11 @@ import java.util.regex.Pattern;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
-import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /** Turns a list such as {@code bank-7,index:9} into member indexes. */
 public final class RecipientNames {
@@ -51,8 +51,7 @@ public final class RecipientNames {
                 .trimResults()
                 .limit(Attributes.MAX_RECIPIENT_COUNT + 1)
                 .splitToList(list);
-        if (names.size() > Attributes.MAX_RECIPIENT_COUNT
-                || !names.stream().allMatch(NAME_FORMAT.asMatchPredicate())) {
+        if (names.size() > Attributes.MAX_RECIPIENT_COUNT || !names.stream().allMatch(NAME_FORMAT.asMatchPredicate())) {
             throw new ClientException(
                     ErrorCode.MALFORMED,
                     "the recipients are invalid; expected 1 to " + Attributes.MAX_RECIPIENT_COUNT
@@ -88,7 +87,8 @@ public final class RecipientNames {
                     .toList();
             if (indexes.size() > 1) {
                 throw new ClientException(
-                        ErrorCode.MALFORMED, "recipient=" + name + " is the name of memberIndexes=" + indexes + "; expected index:N");
+                        ErrorCode.MALFORMED,
+                        "recipient=" + name + " is the name of memberIndexes=" + indexes + "; expected index:N");
             } else if (indexes.size() == 1) {
                 return indexes.get(0);
             }

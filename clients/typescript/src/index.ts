@@ -1,15 +1,18 @@
-export type { Attributes } from "./attributes.js";
-export {
-  type BlockHeader,
-  type Entry,
-  type Receipt,
-  verifyCheckpoint,
-  verifyEntries,
-  verifyReceipts,
-} from "./block.js";
-export { RefusalError, ValidatorConnection } from "./connection.js";
-export { Credentials, EntryKind } from "./credentials.js";
-export type { GatewayCursor } from "./cursor.js";
-export { VerificationError } from "./encoding.js";
-export { Genesis } from "./genesis.js";
-export { ConflictError, RevokedError } from "./outcome.js";
+export type { ClusterOptions } from "./cluster/cluster.js";
+export type { GatewayCursor } from "./cluster/cursor.js";
+export { ValidatorConnection } from "./connection/connection.js";
+export { ClientError, type ClientErrorCode, ConflictError, RefusalError, RevokedError } from "./errors.js";
+export { Gateway, type GatewayOptions, type GatewayStatistics } from "./gateway/gateway.js";
+export type { Instruction, Outcome, OutcomeStatus } from "./gateway/instruction.js";
+export { EntryReader } from "./reader/entry-reader.js";
+export { type InboxEntry, InboxReader } from "./reader/inbox-reader.js";
+export type { Block } from "./reader/reader.js";
+export { Keyring } from "./sealing/keyring.js";
+export type { Attributes } from "./wire/attributes.js";
+export { verifyEntries } from "./wire/block.js";
+export { type BlockHeader, verifyCheckpoint } from "./wire/checkpoint.js";
+export { Credentials } from "./wire/credentials.js";
+export { VerificationError } from "./wire/encoding.js";
+export { type Entry, EntryKind } from "./wire/entry.js";
+export { Genesis } from "./wire/genesis.js";
+export { type Receipt, verifyReceipts } from "./wire/receipt.js";

@@ -1,0 +1,104 @@
+/** One client's view of the cluster: the newest verified committee, and how to reach its validators. */
+import { type Clock, SYSTEM_CLOCK, addAbortListener } from "../clock.js";
+import type { Channel } from "../transport/channel.js";
+import { GrpcChannel } from "../transport/grpc-channel.js";
+import type { Credentials } from "../wire/credentials.js";
+import { type Committee, type CommitteeMember, createGenesisCommittee, verifyEpochProof } from "../wire/epoch.js";
+import type { Genesis } from "../wire/genesis.js";
+
+/** What tests replace. */
+export interface Environment {
+  clock: Clock;
+  /** Uniform in [0, 1). It selects validators, and never a secret. */
+  drawRandom(): number;
+  openChannel: (...parameters: Parameters<typeof GrpcChannel.open>) => Promise<Channel>;
+}
+
+export const SYSTEM_ENVIRONMENT: Environment = {
+  clock: SYSTEM_CLOCK,
+  drawRandom: Math.random,
+  openChannel: GrpcChannel.open,
+};
+
+export interface ClusterOptions {
+  /** The validator to use while it works. By default, that of the key's member. */
+  preferredValidator?: number;
+  /** By validator index, `host:port` in place of the committee's address. */
+  addresses?: Record<number, string>;
+  /** An earlier result of getEpochProofs. Without it, a client starts from the validators of the genesis file. */
+  epochProofs?: Buffer[];
+  /** For tests. */
+  environment?: Environment;
+}
+
+export class Cluster {
+  readonly clock: Clock;
+  readonly homeIndex: number;
+  readonly committeeListeners = new Set<() => void>();
+  committee: Committee;
+  private readonly environment: Environment;
+  private readonly addresses: Record<number, string>;
+  /** Element i starts epoch i + 1. */
+  private readonly epochProofs: Buffer[] = [];
+
+  constructor(
+    readonly genesis: Genesis,
+    readonly credentials: Credentials,
+    options: ClusterOptions,
+  ) {
+    this.environment = options.environment ?? SYSTEM_ENVIRONMENT;
+    this.clock = this.environment.clock;
+    this.homeIndex = options.preferredValidator ?? credentials.memberIndex;
+    this.addresses = { ...options.addresses };
+    this.committee = createGenesisCommittee(genesis);
+    this.addEpochProofs(0, options.epochProofs ?? []);
+  }
+
+  getEpochProofs(): Buffer[] {
+    return [...this.epochProofs];
+  }
+
+  /** The channel closes when signal is aborted. */
+  async openChannel(member: CommitteeMember, signal: AbortSignal): Promise<Channel> {
+    const { genesis, credentials, committee } = this;
+    const target = { ...member, clientAddress: this.addresses[member.memberIndex] ?? member.clientAddress };
+    const channel = await this.environment.openChannel(genesis, credentials, committee.epoch, target, signal);
+    addAbortListener(signal, () => channel.close());
+    signal.throwIfAborted();
+    return channel;
+  }
+
+  /** Adopts the later epochs that the validator proves. */
+  async fetchEpochs(channel: Channel, signal: AbortSignal): Promise<void> {
+    for (let hasProofs = true; hasProofs;) {
+      const knownEpoch = this.committee.epoch;
+      const { proofs } = await channel.callUnary("GetEpochs", { knownEpoch }, signal);
+      this.addEpochProofs(knownEpoch, proofs);
+      hasProofs = proofs.length > 0;
+    }
+  }
+
+  selectRandom<Element>(elements: Element[]): Element | undefined {
+    return elements[Math.floor(this.environment.drawRandom() * elements.length)];
+  }
+
+  /** Adds up to 50%. */
+  addJitter(delayMillis: number): number {
+    return delayMillis * (1 + this.environment.drawRandom() / 2);
+  }
+
+  /** @param proofs of the epochs after previousEpoch, of which another validator may have supplied some meanwhile */
+  private addEpochProofs(previousEpoch: number, proofs: Buffer[]): void {
+    const known = this.committee;
+    try {
+      for (const proof of proofs.slice(known.epoch - previousEpoch)) {
+        this.committee = verifyEpochProof(this.genesis, this.committee, proof);
+        this.epochProofs.push(Buffer.from(proof));
+      }
+    } finally {
+      if (this.committee !== known) {
+        this.committeeListeners.forEach((listener) => listener());
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+/** Checks, addresses and seals an instruction. Every error arises here before a number or signature exists. */
+import { startInterval } from "../clock.js";
+import type { Cluster } from "../cluster/cluster.js";
+import { DirectoryCache } from "../cluster/directory-cache.js";
+import type { LinkPool } from "../cluster/link-pool.js";
+import { queryCommitteeWithRetries, waitForResults } from "../cluster/quorum.js";
+import { ClientError } from "../errors.js";
+import { drawPublicRandomBytes } from "../random.js";
+import { PayloadSealer } from "../sealing/sealer.js";
+import { type Attributes, encodeAttributes } from "../wire/attributes.js";
+import { createEncodedInstruction, isWithinLimits } from "../wire/envelope.js";
+import { computeQuorumSize } from "../wire/epoch.js";
+import type { PreparedInstruction } from "./instruction.js";
+import type { Request } from "./request.js";
+
+const REQUEST_DIGEST_BYTES = 16;
+const MAX_RECIPIENT_COUNT = 8;
+/** An idle gateway sees no receipts, and must still learn that a key has been retired. */
+const DIRECTORY_POLL_INTERVAL_MILLIS = 5_000;
+
+export class InstructionPreparer {
+  readonly directoryCache: DirectoryCache;
+  private readonly sealer: PayloadSealer;
+  private hasRefreshed = false;
+  private firstRefresh: Promise<void> | undefined;
+  private runningRefresh: Promise<unknown> = Promise.resolve();
+  private nextRefresh: Promise<void> | undefined;
+
+  constructor(
+    private readonly cluster: Cluster,
+    pool: LinkPool,
+    private readonly signal: AbortSignal,
+  ) {
+    const { genesis, credentials, clock } = cluster;
+    this.directoryCache = new DirectoryCache(cluster, pool, signal);
+    this.sealer = new PayloadSealer(genesis.clusterId, credentials.clientId, credentials.memberIndex, clock);
+  }
+
+  async prepareInstruction(request: Request): Promise<PreparedInstruction> {
+    // One validator could present an old directory, whose keys a thief may hold.
+    if (request.isSealed && !this.hasRefreshed) {
+      await (this.firstRefresh ??= this.refreshFromQuorum().finally(() => (this.firstRefresh = undefined)));
+    }
+    try {
+      return await this.encodeInstruction(request);
+    } catch (error) {
+      if (!(error instanceof ClientError && (error.code === "UNKNOWN_RECIPIENT" || error.code === "MISSING_KEY"))) {
+        throw error;
+      }
+      // The member or key may be new, and validators may have hidden it.
+      await this.refreshFromQuorum();
+      return this.encodeInstruction(request);
+    }
+  }
+
+  private async encodeInstruction(request: Request): Promise<PreparedInstruction> {
+    const { directoryCache } = this;
+    const recipients = request.recipients && this.resolveRecipients(request.recipients);
+    const requestDigest = drawPublicRandomBytes(REQUEST_DIGEST_BYTES);
+    const attributes: Attributes = { requestDigest, deadlineMillis: request.deadlineMillis, recipients };
+    let { payload } = request;
+    if (request.isSealed) {
+      if (!directoryCache.isCurrent()) {
+        await directoryCache.fetchUntil(() => directoryCache.isCurrent(), this.signal);
+      }
+      const sealed = await this.sealer.sealPayload(directoryCache.directory, recipients!, payload);
+      payload = sealed.payload;
+      attributes.directoryVersion = sealed.directoryVersion;
+    }
+    const instruction = Object.assign(createEncodedInstruction(payload, encodeAttributes(attributes)), {
+      requestDigest,
+    });
+    const { parameters } = this.cluster.committee;
+    if (!isWithinLimits(instruction, parameters)) {
+      throw new ClientError(
+        "MALFORMED",
+        `payloadBytes=${request.payload.length} and sealingBytes=${payload.length - request.payload.length} exceed ` +
+          `max_payload_bytes=${parameters.max_payload_bytes} or max_envelope_bytes=${parameters.max_envelope_bytes}`,
+      );
+    }
+    return instruction;
+  }
+
+  private resolveRecipients(recipients: (string | number)[]): number[] {
+    const { members, epoch } = this.cluster.committee;
+    const indexes = recipients.map((recipient) => {
+      const member = members.find(({ name, memberIndex }) => recipient === name || recipient === memberIndex);
+      if (member === undefined) {
+        throw new ClientError(
+          "UNKNOWN_RECIPIENT",
+          `recipient=${JSON.stringify(recipient)} is no member of epoch=${epoch}`,
+        );
+      }
+      return member.memberIndex;
+    });
+    const distinctIndexes = [...new Set(indexes)].sort((left, right) => left - right);
+    if (distinctIndexes.length > MAX_RECIPIENT_COUNT) {
+      throw new ClientError(
+        "MALFORMED",
+        `recipientCount=${distinctIndexes.length}; expected at most ${MAX_RECIPIENT_COUNT}`,
+      );
+    }
+    return distinctIndexes;
+  }
+
+  /** Learns the committee and directory from a query that starts after this call. Concurrent callers share one. */
+  private refreshFromQuorum(): Promise<void> {
+    const { cluster, directoryCache } = this;
+    this.nextRefresh ??= this.runningRefresh.then(async () => {
+      this.runningRefresh = this.nextRefresh!.catch(() => {});
+      this.nextRefresh = undefined;
+      await queryCommitteeWithRetries(cluster, this.signal, (channels, signal) =>
+        waitForResults(
+          channels.map(async (channel) => directoryCache.fetchDirectory(await channel, signal)),
+          computeQuorumSize(channels.length),
+        ),
+      );
+      if (!this.hasRefreshed) {
+        this.hasRefreshed = true;
+        startInterval(cluster.clock, DIRECTORY_POLL_INTERVAL_MILLIS, this.signal, () => directoryCache.askNextLink());
+      }
+    });
+    return this.nextRefresh;
+  }
+}

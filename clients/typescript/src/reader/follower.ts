@@ -1,0 +1,240 @@
+/**
+ * Follows the order or an inbox. One validator, the source, streams the blocks. The reader also polls the heads of f + 1
+ * others, of which one is honest, so it can tell an idle cluster from a source that withholds blocks.
+ */
+import { Notifier, createScope, startInterval, waitForDelay } from "../clock.js";
+import type { Cluster } from "../cluster/cluster.js";
+import { type Link, LinkPool } from "../cluster/link-pool.js";
+import { ClientError } from "../errors.js";
+import type { Channel } from "../transport/channel.js";
+import type { Head, VerifiedBlock } from "../wire/block.js";
+import { decodeUnverifiedHeader } from "../wire/checkpoint.js";
+import { computeFaultBound } from "../wire/epoch.js";
+
+/** Validators charge a connection that starts more than two calls per second to a slower budget. */
+const POLL_INTERVAL_MILLIS = 600;
+const TICK_MILLIS = 100;
+/** The delay at which a source is replaced. It doubles with each replacement, because the reader's own link may be the limit. */
+const MIN_TOLERATED_DELAY_MILLIS = 800;
+const MAX_TOLERATED_DELAY_MILLIS = 60_000;
+/** A source of a reader that is behind must deliver block time this much faster than real time. */
+const MIN_CATCH_UP_FACTOR = 1.25;
+const HOME_RETURN_MILLIS = 30_000;
+const MAX_BUFFERED_BYTES = 16 << 20;
+/** The memory of an entry, besides its payload. */
+const ENTRY_OVERHEAD_BYTES = 1024;
+
+/** A validator's newest head. */
+export interface HeadReport {
+  /** Unverified. */
+  endIndex: bigint;
+  /** May be empty unless its height is above the known one. */
+  checkpoint: Buffer;
+  verifyHead(): Head;
+}
+
+export interface Feed {
+  openStream(channel: Channel, fromIndex: bigint, signal: AbortSignal): AsyncIterable<VerifiedBlock>;
+  requestHead(channel: Channel, knownHeight: bigint, signal: AbortSignal): Promise<HeadReport>;
+}
+
+interface Source {
+  link: Link;
+  scope: AbortController;
+  /** The time for which the reader was behind, less the block time that the source has delivered. */
+  delayMillis: number;
+  timestampMillis?: bigint;
+}
+
+export class Follower {
+  readonly pool: LinkPool;
+  private readonly scope = createScope();
+  readonly signal = this.scope.signal;
+  private readonly notifier = new Notifier();
+  private readonly blocks: VerifiedBlock[] = [];
+  private bufferedBytes = 0;
+  /** The index after the last buffered entry. */
+  private endIndex: bigint;
+  private newestHead: Head | undefined;
+  private source: Source | undefined;
+  private toleratedDelayMillis = MIN_TOLERATED_DELAY_MILLIS;
+  private readonly reportedEndIndexes = new WeakMap<Link, bigint>();
+  /** By validator index, when it last failed as the source. */
+  private readonly failureMillis = new Map<number, number>();
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly feed: Feed,
+    fromIndex: bigint,
+  ) {
+    if (cluster.credentials.role !== "reader") {
+      throw new ClientError("FORBIDDEN", `role=${cluster.credentials.role}; expected reader`);
+    }
+    if (typeof fromIndex !== "bigint" || fromIndex < 0n || fromIndex >= 1n << 62n) {
+      throw new ClientError("MALFORMED", `fromIndex=${fromIndex}; expected a bigint from 0 to below 2^62`);
+    }
+    this.endIndex = fromIndex;
+    this.pool = new LinkPool(
+      cluster,
+      {
+        getTargetCount: () => computeFaultBound(cluster.committee.members.length) + 2,
+        getOpenIntervalMillis: () => 0,
+        handleOpenedLink: (link) => void this.pollHeads(link),
+        handleProvenError: (error) => this.scope.abort(error),
+      },
+      this.signal,
+    );
+    this.pool.start();
+    startInterval(cluster.clock, TICK_MILLIS, this.signal, () => this.checkSource());
+  }
+
+  /** Waits for a block, or for a head that proves a later time than watermarkMillis for the entries taken so far. */
+  async takeBlock(watermarkMillis: bigint): Promise<VerifiedBlock> {
+    const hasLaterHead = () =>
+      this.newestHead !== undefined && !this.isBehind() && this.newestHead.header.timestampMillis > watermarkMillis;
+    await this.notifier.waitUntil(() => this.blocks.length > 0 || hasLaterHead(), this.signal);
+    const block = this.blocks.shift();
+    if (block === undefined) {
+      return { header: this.newestHead!.header, endIndex: this.endIndex, entries: [] };
+    }
+    this.bufferedBytes -= computeBufferedBytes(block);
+    this.notifier.notifyAll();
+    return block;
+  }
+
+  getSourceIndex(): number | undefined {
+    return this.source?.link.validatorIndex;
+  }
+
+  close(): void {
+    this.blocks.length = 0;
+    this.newestHead = undefined;
+    this.scope.abort(new ClientError("CLOSED", "the reader is closed"));
+  }
+
+  private isBehind(): boolean {
+    return this.newestHead !== undefined && this.newestHead.endIndex > this.endIndex;
+  }
+
+  private recordHead({ header, endIndex }: Head): void {
+    if (header.height > (this.newestHead?.header.height ?? 0n)) {
+      this.newestHead = { header, endIndex };
+    }
+    this.notifier.notifyAll();
+  }
+
+  private async pollHeads(link: Link): Promise<void> {
+    const getKnownHeight = () => this.newestHead?.header.height ?? 0n;
+    while (!link.signal.aborted) {
+      await this.pool.callLink(link, async (signal) => {
+        const report = await this.feed.requestHead(link.channel, getKnownHeight(), signal);
+        this.reportedEndIndexes.set(link, report.endIndex);
+        if (report.checkpoint.length > 0 && decodeUnverifiedHeader(report.checkpoint).height > getKnownHeight()) {
+          this.recordHead(report.verifyHead());
+        }
+      });
+      if (this.source === undefined) {
+        this.selectSource();
+      }
+      // All polls start together, so that most return one checkpoint, which is verified once.
+      const delayMillis = POLL_INTERVAL_MILLIS - (this.cluster.clock.getMillis() % POLL_INTERVAL_MILLIS);
+      await waitForDelay(this.cluster.clock, delayMillis + 1, link.signal).catch(() => {});
+    }
+  }
+
+  /** Counts ticks and not elapsed time, so that a blocked event loop is not the source's fault. */
+  private checkSource(): void {
+    const { source } = this;
+    if (source === undefined) {
+      this.selectSource();
+    } else if (!this.isBehind()) {
+      source.delayMillis = 0;
+      this.toleratedDelayMillis = MIN_TOLERATED_DELAY_MILLIS;
+      const home = this.listCandidates().find((link) => this.isUsableHome(link));
+      if (home !== undefined) {
+        void this.streamBlocks(home);
+      }
+    } else if (this.bufferedBytes < MAX_BUFFERED_BYTES) {
+      source.delayMillis += TICK_MILLIS;
+      if (source.delayMillis > this.toleratedDelayMillis && this.listCandidates().length > 0) {
+        this.pool.recordError(source.link.validatorIndex, new Error(`index=${this.endIndex} is late`));
+        this.toleratedDelayMillis = Math.min(2 * this.toleratedDelayMillis, MAX_TOLERATED_DELAY_MILLIS);
+        this.failureMillis.set(source.link.validatorIndex, this.cluster.clock.getMillis());
+        this.selectSource();
+      }
+    }
+  }
+
+  /** Returns the other links that claim to have the next entry, or all earlier ones if it is not known to exist. */
+  private listCandidates(): Link[] {
+    const knownEndIndex = this.newestHead?.endIndex ?? 0n;
+    const minEndIndex = this.isBehind() ? this.endIndex + 1n : knownEndIndex;
+    return this.pool
+      .listLinks()
+      .filter((link) => link !== this.source?.link && (this.reportedEndIndexes.get(link) ?? -1n) >= minEndIndex);
+  }
+
+  private isUsableHome({ validatorIndex }: Link): boolean {
+    const sinceFailureMillis = this.cluster.clock.getMillis() - this.getFailureMillis(validatorIndex);
+    return validatorIndex === this.cluster.homeIndex && sinceFailureMillis > HOME_RETURN_MILLIS;
+  }
+
+  private getFailureMillis(validatorIndex: number): number {
+    return this.failureMillis.get(validatorIndex) ?? -Infinity;
+  }
+
+  /** Random, because a liar can be the nearest. Each candidate gets a turn before any gets a second. */
+  private selectSource(): void {
+    const candidates = this.listCandidates();
+    const oldestMillis = Math.min(...candidates.map((link) => this.getFailureMillis(link.validatorIndex)));
+    const link =
+      candidates.find((candidate) => this.isUsableHome(candidate)) ??
+      this.cluster.selectRandom(
+        candidates.filter((candidate) => this.getFailureMillis(candidate.validatorIndex) === oldestMillis),
+      );
+    if (link !== undefined && !this.signal.aborted) {
+      void this.streamBlocks(link);
+    }
+  }
+
+  private async streamBlocks(link: Link): Promise<void> {
+    const previous = this.source;
+    const source: Source = { link, scope: createScope(link.signal), delayMillis: 0 };
+    const { signal } = source.scope;
+    this.source = source;
+    previous?.scope.abort();
+    try {
+      for await (const block of this.feed.openStream(link.channel, this.endIndex, signal)) {
+        signal.throwIfAborted();
+        this.addBlock(source, block);
+        await this.notifier.waitUntil(() => this.bufferedBytes < MAX_BUFFERED_BYTES, signal);
+      }
+      throw new Error("the validator ended the stream");
+    } catch (error) {
+      if (this.source === source) {
+        this.source = undefined;
+        this.failureMillis.set(link.validatorIndex, this.cluster.clock.getMillis());
+        this.pool.failLink(link, error);
+        this.selectSource();
+      }
+    }
+  }
+
+  private addBlock(source: Source, block: VerifiedBlock): void {
+    if (block.entries.length > 0) {
+      const { timestampMillis } = block.header;
+      const gainMillis = Number(timestampMillis - (source.timestampMillis ?? timestampMillis)) / MIN_CATCH_UP_FACTOR;
+      source.delayMillis = Math.max(0, source.delayMillis - Math.max(0, gainMillis));
+      source.timestampMillis = timestampMillis;
+      this.blocks.push(block);
+      this.bufferedBytes += computeBufferedBytes(block);
+      this.endIndex = block.endIndex;
+      this.pool.recordProgress();
+    }
+    this.recordHead(block);
+  }
+}
+
+function computeBufferedBytes(block: VerifiedBlock): number {
+  return block.entries.reduce((sum, entry) => sum + entry.payload.length + ENTRY_OVERHEAD_BYTES, 0);
+}

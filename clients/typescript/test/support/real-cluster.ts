@@ -1,0 +1,57 @@
+/** A running test cluster, whose directory is in NAUSET_CLUSTER_DIRECTORY, and the command in NAUSET_COMMAND. */
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+import { promisify } from "node:util";
+import { type Block, Credentials, Gateway, type GatewayOptions, Genesis } from "../../src/index.js";
+
+function getVariable(name: string): string {
+  const value = process.env[name];
+  assert.ok(value, `${name} is not set`);
+  return value;
+}
+
+export const directory = getVariable("NAUSET_CLUSTER_DIRECTORY");
+export const command = getVariable("NAUSET_COMMAND");
+export const genesis = Genesis.readFile(join(directory, "genesis.json"));
+export const gatewayCredentials = Credentials.readFile("gateway", 0, join(directory, "gateways/0.key"));
+export const readerCredentials = Credentials.readFile("reader", 0, join(directory, "reader.key"));
+
+/** Returns the standard output. */
+export async function runCommand(words: string[], input = ""): Promise<string> {
+  const result = promisify(execFile)(command, words);
+  result.child.stdin!.end(input);
+  return (await result).stdout;
+}
+
+export function parseJsonLines(text: string): any[] {
+  return text
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+}
+
+export function closeAfterTest<Client extends { close(): void }>(context: TestContext, client: Client): Client {
+  context.after(() => client.close());
+  return client;
+}
+
+export async function openGateway(context: TestContext, options?: GatewayOptions): Promise<Gateway> {
+  return closeAfterTest(context, await Gateway.open(genesis, gatewayCredentials, options));
+}
+
+/** Returns all entries up to the block with an entry that isLast accepts. */
+export async function readUntil<Item>(
+  reader: { readBlock(): Promise<Block<Item> | undefined> },
+  isLast: (entry: Item) => boolean,
+): Promise<Item[]> {
+  const entries: Item[] = [];
+  for (let isComplete = false; !isComplete;) {
+    for (const entry of (await reader.readBlock())!.entries) {
+      entries.push(entry);
+      isComplete ||= isLast(entry);
+    }
+  }
+  return entries;
+}

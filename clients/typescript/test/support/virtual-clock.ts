@@ -1,0 +1,69 @@
+/** A clock that jumps to the next timer whenever no other work is left. */
+import { setImmediate } from "node:timers/promises";
+import type { Clock } from "../../src/clock.js";
+
+/** Web Crypto runs on other threads. Waiting for it keeps virtual time independent of the machine's load. */
+const cryptoJobs = new Set<Promise<unknown>>();
+const subtlePrototype = Object.getPrototypeOf(crypto.subtle);
+for (const name of Object.keys(subtlePrototype)) {
+  const method = subtlePrototype[name];
+  subtlePrototype[name] = function (...parameters: unknown[]) {
+    const result = method.apply(this, parameters);
+    const job: Promise<unknown> = Promise.allSettled([result]).then(() => cryptoJobs.delete(job));
+    cryptoJobs.add(job);
+    return result;
+  };
+}
+
+export class VirtualClock implements Clock {
+  private nowMillis = 0;
+  /** By due time, and then by creation. */
+  private readonly timers: { dueMillis: number; callback: () => void }[] = [];
+
+  getMillis(): number {
+    return this.nowMillis;
+  }
+
+  startTimer(delayMillis: number, callback: () => void): () => void {
+    const timer = { dueMillis: this.nowMillis + delayMillis, callback };
+    this.timers.splice(this.timers.findLastIndex((other) => other.dueMillis <= timer.dueMillis) + 1, 0, timer);
+    return () => {
+      const index = this.timers.indexOf(timer);
+      this.timers.splice(index, index < 0 ? 0 : 1);
+    };
+  }
+
+  getTimerCount(): number {
+    return this.timers.length;
+  }
+
+  waitForDelay(delayMillis: number): Promise<void> {
+    return new Promise((resolve) => this.startTimer(delayMillis, resolve));
+  }
+
+  advanceTime(delayMillis: number): Promise<void> {
+    return this.runUntilSettled(this.waitForDelay(delayMillis), delayMillis);
+  }
+
+  /** Fails if promise is still pending after timeoutMillis of virtual time. */
+  async runUntilSettled<Result>(promise: Promise<Result>, timeoutMillis = 60_000): Promise<Result> {
+    const endMillis = this.nowMillis + timeoutMillis;
+    let isSettled = false;
+    void Promise.allSettled([promise]).then(() => (isSettled = true));
+    for (;;) {
+      do {
+        await Promise.all(cryptoJobs);
+        await setImmediate();
+      } while (cryptoJobs.size > 0);
+      if (isSettled) {
+        return promise;
+      }
+      if ((this.timers[0]?.dueMillis ?? Infinity) > endMillis) {
+        throw new Error(`still pending after timeoutMillis=${timeoutMillis} of virtual time`);
+      }
+      const timer = this.timers.shift()!;
+      this.nowMillis = timer.dueMillis;
+      timer.callback();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+/** Addressed and sealed submission, with validators that hide or forge the key directory. */
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { Keyring } from "../../src/index.js";
+import { FakeCluster } from "../support/fake-cluster.js";
+import { createPublication, createTemporaryDirectory, derivePublicKey, installKey } from "../support/fixtures.js";
+
+const payload = Buffer.from("pay the account 1234567890");
+
+async function createCluster(context: TestContext, validatorCount = 4) {
+  const cluster = new FakeCluster(context, validatorCount);
+  await cluster.publishKey(0);
+  const keyringDirectory = createTemporaryDirectory(context);
+  await installKey(keyringDirectory, await cluster.publishKey(1));
+  return { cluster, keyringDirectory };
+}
+
+test("seals by default, for the recipient's reader and not for validators or records", async (context) => {
+  const { cluster, keyringDirectory } = await createCluster(context);
+  await cluster.publishKey(2);
+  const gateway = await cluster.openGateway();
+  const saveRecord = (record: Buffer) => assert.ok(!record.includes(payload));
+  const { status, receipt } = await cluster.waitForResult(
+    gateway.submit({ payload, recipients: ["bank-1", 1], saveRecord }),
+  );
+  assert.deepEqual([status, receipt.attributes.recipients, receipt.attributes.directoryVersion], ["final", [1], 2]);
+  assert.ok(cluster.ledger.listEntries().every((entry) => !entry.encoded.includes(payload)));
+  const block = await cluster.waitForResult(cluster.openInboxReader(Keyring.open(keyringDirectory), 0n).readBlock());
+  assert.deepEqual(
+    block!.entries.map((entry) => [entry.plaintext, entry.entry.position]),
+    [[payload, receipt.position]],
+  );
+});
+
+test("names an unknown recipient, a missing key and an oversized payload before it signs", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  const assertRefusal = (recipients: (string | number)[], code: string, message: RegExp, content = payload) =>
+    assert.rejects(cluster.waitForResult(gateway.submit({ payload: content, recipients })), { code, message });
+  await assertRefusal(["bank-9"], "UNKNOWN_RECIPIENT", /recipient="bank-9"/);
+  await assertRefusal([4], "UNKNOWN_RECIPIENT", /recipient=4/);
+  await assertRefusal([1], "MISSING_KEY", /sender's member with memberIndex=0/);
+  await cluster.publishKey(0);
+  await assertRefusal([1], "MISSING_KEY", /recipient with memberIndex=1/);
+  await cluster.publishKey(1);
+  const maxPlaintext = Buffer.alloc(cluster.ledger.committee.parameters.max_payload_bytes - 188);
+  await assertRefusal([1], "MALFORMED", /sealingBytes=188/, Buffer.alloc(maxPlaintext.length + 1));
+  assert.equal(cluster.countReceivedContents(), 0);
+  const outcome = await cluster.waitForResult(gateway.submit({ payload: maxPlaintext, recipients: [1] }));
+  assert.deepEqual([outcome.status, outcome.sequence], ["final", 0n]);
+});
+
+test("never seals for a forged key, nor at its start for a retired one", async (context) => {
+  const { cluster } = await createCluster(context, 10);
+  const maxHeight = cluster.ledger.blocks.length;
+  await cluster.publishKey(1);
+  const forged = await createPublication(1, Buffer.alloc(32, 9));
+  const alterDirectory = (changes: object) => ({
+    alterReply: (name: string, reply: object) => [name === "GetDirectory" ? { ...reply, ...changes } : reply],
+  });
+  const faults = [
+    { maxHeight },
+    alterDirectory({ version: 4, publications: forged }),
+    alterDirectory({ version: 2 ** 31, publications: forged }),
+  ];
+  cluster.injectFaults(0, (liarIndex) => faults[liarIndex]!);
+  const { status, receipt } = await cluster.waitForResult(
+    (await cluster.openGateway()).submit({ payload, recipients: [1] }),
+  );
+  assert.deepEqual([status, receipt.attributes.directoryVersion], ["final", 3]);
+});
+
+test("reports undeliverable after a key's retirement, and then uses the new key", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  const submitSealed = async () => (await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }))).status;
+  assert.equal(await submitSealed(), "final");
+  await cluster.publishKey(1);
+  assert.equal(await submitSealed(), "undeliverable");
+  cluster.injectFaults(0, () => ({ alterReply: (name, reply) => (name === "GetDirectory" ? [] : [reply]) }));
+  assert.equal(await submitSealed(), "final");
+});
+
+test("learns of a retirement while idle, although its own validator hides it", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }));
+  cluster.injectFaults(0, () => ({ maxHeight: cluster.ledger.blocks.length }));
+  await cluster.publishKey(1);
+  await cluster.clock.advanceTime(11_000);
+  assert.equal((await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }))).status, "final");
+});
+
+test("addresses a member that was added a moment ago", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }));
+  const { members } = cluster.ledger.committee;
+  const added = {
+    ...members[0]!,
+    memberIndex: 4,
+    name: "bank-4",
+    clientAddress: "validator-4.invalid:1",
+    memberKey: derivePublicKey("member", 4),
+  };
+  cluster.addValidator();
+  cluster.ledger.startEpoch({ members: [...members, added], nextMemberIndex: 5 });
+  await cluster.publishKey(4);
+  assert.equal((await cluster.waitForResult(gateway.submit({ payload, recipients: ["bank-4"] }))).status, "final");
+});

@@ -1,0 +1,216 @@
+/** Readers among validators of which f, their own included, fail or lie. All times are virtual. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Block, type Entry, type InboxEntry, Keyring } from "../../src/index.js";
+import { PayloadSealer } from "../../src/sealing/sealer.js";
+import { KeyDirectory } from "../../src/wire/directory.js";
+import { FakeCluster } from "../support/fake-cluster.js";
+import type { Faults } from "../support/fake-validator.js";
+import { createTemporaryDirectory, flipBit, installKey } from "../support/fixtures.js";
+
+type AnyReader = {
+  readBlock(timeoutMillis?: number): Promise<Block<Entry | InboxEntry> | undefined>;
+  getLastError(): Error | undefined;
+};
+
+const READERS: Record<string, (cluster: FakeCluster, fromIndex: bigint) => AnyReader> = {
+  EntryReader: (cluster, fromIndex) => cluster.openEntryReader(fromIndex),
+  InboxReader: (cluster, fromIndex) => cluster.openInboxReader(undefined, fromIndex),
+};
+
+const alterChunks = (alterChunk: (chunk: any) => unknown[]): Faults => ({
+  alterReply: (name, reply) => (name.startsWith("Read") ? alterChunk(reply) : [reply]),
+});
+const failStreams = (code: string): Faults => ({ errorCodes: { ReadEntries: code, ReadInbox: code } });
+let chunkCount = 0;
+
+const FAULTS: Record<string, Faults> = {
+  "are down": { isDown: true },
+  "are frozen": { isFrozen: true },
+  "are stale": { maxHeight: 1 },
+  "withhold blocks": { isWithholding: true },
+  trickle: { messageDelayMillis: 700 },
+  "alter entries": alterChunks((chunk) => [{ ...chunk, entries: flipBit(chunk.entries, 57) }]),
+  "omit blocks": alterChunks((chunk) => (chunkCount++ % 2 === 0 ? [] : [chunk])),
+  "repeat blocks": alterChunks((chunk) => [chunk, chunk]),
+  "never finish a block": alterChunks((chunk) => [{ ...chunk, entries: Buffer.alloc(0), entryIndexes: [] }]),
+  "forge heads": {
+    isWithholding: true,
+    alterReply: (_name, reply) => [
+      {
+        ...reply,
+        endOrdinal: "999",
+        checkpoint: reply.checkpoint && flipBit(reply.checkpoint, 1),
+        head: reply.head && { ...reply.head, endOrdinal: "0" },
+      },
+    ],
+  },
+  "claim PRUNED": failStreams("PRUNED"),
+  "claim REVOKED": failStreams("REVOKED"),
+};
+
+/** Every entry is addressed to the reader's member, so positions and ordinals agree. */
+function addEntries(cluster: FakeCluster, count: number): void {
+  for (let index = 0; index < count; index++) {
+    cluster.ledger.orderInstruction(Buffer.from(`${cluster.ledger.listEntries().length + index}`), { recipients: [1] });
+  }
+  cluster.addBlock();
+}
+
+/** Checks the entries up to endIndex, and that no watermark has claimed a time after a later entry. Returns the worst lag. */
+async function readEntries(
+  cluster: FakeCluster,
+  reader: AnyReader,
+  fromIndex: number,
+  endIndex: number,
+): Promise<number> {
+  let watermarkMillis = 0n;
+  let maxLagMillis = 0;
+  for (let nextIndex = fromIndex; nextIndex < endIndex;) {
+    const block = (await reader.readBlock())!;
+    for (const entry of block.entries) {
+      assert.equal(("entry" in entry ? entry.plaintext! : entry.payload).toString(), `${nextIndex++}`);
+      assert.ok(block.header.timestampMillis >= watermarkMillis);
+      maxLagMillis = Math.max(maxLagMillis, cluster.getBlockTime() - Number(block.header.timestampMillis));
+    }
+    assert.equal(block.nextIndex, BigInt(nextIndex));
+    assert.ok(block.watermarkMillis >= watermarkMillis);
+    watermarkMillis = block.watermarkMillis;
+  }
+  return maxLagMillis;
+}
+
+for (const [readerName, openReader] of Object.entries(READERS)) {
+  for (const [description, faults] of Object.entries(FAULTS)) {
+    test(`${readerName} continues when f validators ${description}`, async (context) => {
+      const cluster = new FakeCluster(context, 7);
+      const reader = openReader(cluster, 1n);
+      await cluster.clock.advanceTime(1_000);
+      cluster.injectFaults(1, () => faults);
+      [0, 300, 600, 900].forEach((delayMillis) => cluster.clock.startTimer(delayMillis, () => addEntries(cluster, 3)));
+      assert.ok((await cluster.waitForResult(readEntries(cluster, reader, 1, 12))) < 4_000);
+    });
+  }
+
+  test(`${readerName} starts among 21 mixed liars of 64 validators`, async (context) => {
+    const cluster = new FakeCluster(context, 64);
+    const mixture = Object.values(FAULTS);
+    cluster.injectFaults(0, (liarIndex) => mixture[(liarIndex + 2) % mixture.length]!);
+    [3, 1, 2].forEach((count) => addEntries(cluster, count));
+    await cluster.waitForResult(readEntries(cluster, openReader(cluster, 2n), 2, 6));
+  });
+
+  test(`${readerName} leaves a source that delivers steadily, but slower than the cluster`, async (context) => {
+    const cluster = new FakeCluster(context);
+    cluster.injectFaults(1, () => ({ messageDelayMillis: 600 }));
+    const reader = openReader(cluster, 0n);
+    for (let index = 0; index < 40; index++) {
+      cluster.clock.startTimer(500 * index, () => addEntries(cluster, 1));
+    }
+    assert.ok((await cluster.waitForResult(readEntries(cluster, reader, 0, 40))) < 3_000);
+  });
+
+  test(`${readerName} gets a block that takes long at every validator`, async (context) => {
+    const cluster = new FakeCluster(context);
+    cluster.setAllFaults({ messageDelayMillis: 10_000 });
+    addEntries(cluster, 1);
+    await cluster.waitForResult(readEntries(cluster, openReader(cluster, 0n), 0, 1));
+  });
+
+  test(`${readerName} advances the watermark while idle, and never past a withheld entry`, async (context) => {
+    const cluster = new FakeCluster(context);
+    const reader = openReader(cluster, 0n);
+    const waitForWatermark = async (minMillis: number) => {
+      while ((await reader.readBlock())!.watermarkMillis < minMillis);
+    };
+    await cluster.waitForResult(waitForWatermark(cluster.getBlockTime() + 5_000));
+    cluster.setAllFaults({ isWithholding: true });
+    addEntries(cluster, 1);
+    assert.equal(await cluster.waitForResult(reader.readBlock(15_000)), undefined);
+    assert.match(reader.getLastError()!.message, /index=0 is late/);
+    cluster.setAllFaults({});
+    assert.equal((await cluster.waitForResult(reader.readBlock()))!.entries.length, 1);
+  });
+
+  test(`${readerName} reports PRUNED only after every validator has`, async (context) => {
+    const cluster = new FakeCluster(context, 16);
+    addEntries(cluster, 1);
+    cluster.isPaused = true;
+    cluster.setAllFaults(failStreams("PRUNED"));
+    const archive = cluster.validators[15]!;
+    archive.setFaults({ isFrozen: true });
+    const reader = openReader(cluster, 0n);
+    assert.equal(await cluster.waitForResult(reader.readBlock(50_000)), undefined);
+    assert.match(reader.getLastError()!.message, /^UNAVAILABLE: .* validatorIndexes=15 /);
+    archive.setFaults({});
+    await cluster.waitForResult(readEntries(cluster, reader, 0, 1));
+    archive.setFaults(failStreams("PRUNED"));
+    await assert.rejects(cluster.waitForResult(openReader(cluster, 0n).readBlock()), { code: "PRUNED" });
+  });
+
+  test(`${readerName} reports a revocation that f + 1 validators claim`, async (context) => {
+    const cluster = new FakeCluster(context);
+    cluster.setAllFaults({ errorCodes: { "*": "REVOKED" } });
+    cluster.validators.slice(2).forEach((validator) => validator.setFaults({ isFrozen: true }));
+    await assert.rejects(cluster.waitForResult(openReader(cluster, 0n).readBlock()), { code: "REVOKED" });
+  });
+}
+
+test("buffers a bounded amount for an application that does not read, and keeps its source", async (context) => {
+  const cluster = new FakeCluster(context);
+  let sentCount = 0;
+  cluster.setAllFaults(alterChunks((chunk) => (sentCount++, [chunk])));
+  const reader = cluster.openEntryReader(0n);
+  await cluster.clock.advanceTime(1_000);
+  for (let index = 0; index < 8; index++) {
+    cluster.ledger.orderInstruction(Buffer.alloc(4 << 20));
+    cluster.addBlock();
+  }
+  await cluster.clock.advanceTime(20_000);
+  assert.deepEqual([sentCount, reader.getSourceIndex()], [4, 1]);
+  const pendingRead = reader.readBlock();
+  await assert.rejects(reader.readBlock(), /in progress/);
+  await pendingRead;
+  reader.close();
+  await assert.rejects(reader.readBlock(), { code: "CLOSED" });
+});
+
+test("passes a hostile sender's entries, and stops the watermark at an entry whose key is missing", async (context) => {
+  const cluster = new FakeCluster(context);
+  const keyringDirectory = createTemporaryDirectory(context);
+  const sealer = new PayloadSealer(
+    cluster.ledger.genesis.clusterId,
+    cluster.gatewayCredentials.clientId,
+    0,
+    cluster.clock,
+  );
+  const orderSealed = async (alterPayload = (payload: Buffer) => payload) => {
+    const directory = KeyDirectory.EMPTY.addPublications(Buffer.concat(cluster.ledger.publications));
+    const { payload, directoryVersion } = await sealer.sealPayload(directory, [1], Buffer.from("pay A 10"));
+    cluster.ledger.orderInstruction(alterPayload(payload), { recipients: [1], directoryVersion });
+    await cluster.clock.advanceTime(1_000);
+  };
+  await cluster.publishKey(0);
+  await installKey(keyringDirectory, await cluster.publishKey(1));
+  await orderSealed((payload) => flipBit(payload, 0));
+  await orderSealed((payload) => payload.subarray(0, 100));
+  await orderSealed();
+  const laterKey = await cluster.publishKey(1);
+  await orderSealed();
+  await orderSealed();
+  // Its own validator streams the inbox, but never supplies the directory.
+  cluster.injectFaults(1, () => ({ alterReply: (name, reply) => (name === "GetDirectory" ? [] : [reply]) }));
+  const reader = cluster.openInboxReader(Keyring.open(keyringDirectory), 0n);
+  const blocks: Block<InboxEntry>[] = [];
+  while (blocks.length < 6) {
+    if (blocks.length === 4) {
+      await installKey(keyringDirectory, laterKey);
+    }
+    blocks.push((await cluster.waitForResult(reader.readBlock()))!);
+  }
+  assert.deepEqual(
+    blocks.flatMap((block) => block.entries.map((entry) => `${entry.ordinal} ${entry.status}`)),
+    ["0 invalid", "1 invalid", "2 valid", "3 key_unavailable", "4 valid"],
+  );
+  assert.equal(blocks[5]!.watermarkMillis, blocks[3]!.header.timestampMillis);
+});

@@ -6,14 +6,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
-import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
+import org.nauset.client.reader.internal.OrderProtocol;
 import org.nauset.client.reader.internal.ReaderDriver;
-import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.block.BlockHeader;
-import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.client.reader.internal.VerifiedBlock;
 
 /**
  * Reads verified entries in position order, without gaps or repeats. It changes validator when one fails, lies or lags,
@@ -28,12 +25,7 @@ public final class EntryReader implements AutoCloseable {
 
     private EntryReader(
             ClientContext context, Credentials credentials, long fromPosition, @Nullable Integer pinnedIndex) {
-        credentials.checkRole(CallerRole.READER);
-        if (fromPosition < 0 || fromPosition > ByteReader.MAX_COUNTER) {
-            throw new IllegalArgumentException(
-                    "fromPosition=" + fromPosition + "; expected 0 to " + ByteReader.MAX_COUNTER);
-        }
-        driver = new ReaderDriver(context, credentials, fromPosition, pinnedIndex);
+        driver = new ReaderDriver(context, credentials, new OrderProtocol(), fromPosition, pinnedIndex);
         nextPosition = fromPosition;
     }
 
@@ -44,11 +36,6 @@ public final class EntryReader implements AutoCloseable {
     /** Reads from one validator only. It waits while that one is unavailable, and throws on its other errors. For a validator of an unknown epoch, this call blocks to fetch the proofs. */
     public static EntryReader openPinned(
             ClientContext context, Credentials credentials, long fromPosition, int validatorIndex) {
-        if (validatorIndex >= context.getCommittee().nextMemberIndex()) {
-            try (ClusterClient client = new ClusterClient(context, credentials)) {
-                client.fetchEpochs();
-            }
-        }
         return new EntryReader(context, credentials, fromPosition, validatorIndex);
     }
 
@@ -61,13 +48,14 @@ public final class EntryReader implements AutoCloseable {
     public @Nullable EntryBlock readBlock(Duration timeout) {
         CallbackGuard.checkMayBlock("EntryReader.readBlock");
         try {
-            EntryBlock block = driver.takeBlock(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+            VerifiedBlock block = driver.takeBlock(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
             hasTimedOut = block == null;
-            if (block != null) {
-                watermarkMillis = block.checkpoint().header().timestampMillis();
-                nextPosition = block.checkpoint().header().getEndPosition();
+            if (block == null) {
+                return null;
             }
-            return block;
+            watermarkMillis = block.getTimestampMillis();
+            nextPosition = block.getEndPosition();
+            return new EntryBlock(block.checkpoint(), block.entries());
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             return null;
@@ -84,27 +72,13 @@ public final class EntryReader implements AutoCloseable {
      * advances while the cluster is idle. It never decreases, and is the epoch until the first read has reached a validator.
      */
     public Instant getWatermark() {
-        BlockHeader newest = driver.getNewestHeader();
-        if (newest != null && newest.getEndPosition() <= nextPosition) {
-            watermarkMillis = Math.max(watermarkMillis, newest.timestampMillis());
-        }
+        watermarkMillis = Math.max(watermarkMillis, driver.findWatermarkMillis(nextPosition));
         return Instant.ofEpochMilli(watermarkMillis);
     }
 
     /** The most recent failure since the last block, or else why a read has timed out; null if the cluster is only idle. */
     public @Nullable ClientException getLastError() {
-        ClientException error = driver.getLastError();
-        if (error != null || !hasTimedOut || driver.isUpToDate()) {
-            return error;
-        }
-        ReaderStatistics statistics = getStatistics();
-        return new ClientException(
-                ErrorCode.UNAVAILABLE,
-                (driver.hasRecentCheckpoint()
-                                ? "no source has answered for position=" + nextPosition + " yet"
-                                : "no connected validator has shown a new checkpoint recently")
-                        + ": certifiedPosition="
-                        + statistics.certifiedPosition() + ", connectionCount=" + statistics.connectionCount());
+        return driver.findLastError(hasTimedOut, nextPosition);
     }
 
     public ReaderStatistics getStatistics() {

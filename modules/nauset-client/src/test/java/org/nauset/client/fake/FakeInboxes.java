@@ -44,8 +44,8 @@ final class FakeInboxes {
     }
 
     void addKey(KeyPublication publication) {
-        publications.add(publication);
         digests.add(DirectoryDigest.computeNext(getDirectoryDigest(), publication));
+        publications.add(publication);
     }
 
     Digest getDirectoryDigest() {

@@ -11,17 +11,13 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.transport.ValidatorConnection;
-import org.nauset.client.reader.EntryBlock;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.grpc.EntryChunk;
-import org.nauset.protocol.grpc.NausetGrpc;
-import org.nauset.protocol.grpc.ReadEntriesRequest;
 
-/** One ReadEntries call. It collects chunks on its event loop, verifies blocks in parallel, and reports them in order. */
+/** One ReadEntries or ReadInbox call. It collects chunks on its event loop, verifies blocks in parallel, and reports them in order. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback reads the result of its future.
-final class EntryCall {
+final class EntryCall<RequestT, ChunkT> {
     /** Two blocks for each worker thread. */
     private static final int MAX_PENDING_BLOCKS = 8;
 
@@ -33,16 +29,16 @@ final class EntryCall {
     private static final long MAX_PART_COUNT =
             (MIN_DELIVERY_BYTES + ApiMessages.MAX_MESSAGE_BYTES) / ValidatorConnection.PROGRESS_BYTES;
 
-    private record PendingBlock(long sizeBytes, CompletableFuture<EntryBlock> result) {}
+    private record PendingBlock(long sizeBytes, CompletableFuture<VerifiedBlock> result) {}
 
     private final ClientContext context;
     private final Executor eventLoop;
-    private final Consumer<EntryBlock> blockHandler;
+    private final Consumer<VerifiedBlock> blockHandler;
     private final Consumer<ClientException> failureHandler;
     private final Consumer<MalformedException> invalidReplyHandler;
-    private final ClientCall<ReadEntriesRequest, EntryChunk> call;
+    private final ClientCall<RequestT, ChunkT> call;
     private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
-    private final BlockAssembler assembler;
+    private final ReaderProtocol.Assembler<RequestT, ChunkT> assembler;
     /** Only a verified header may bound the memory of an incomplete block, so its further chunks wait for this. */
     private CompletableFuture<Void> headerCheck = CompletableFuture.allOf();
 
@@ -64,8 +60,8 @@ final class EntryCall {
             ClientContext context,
             Executor eventLoop,
             ValidatorConnection connection,
-            long fromPosition,
-            Consumer<EntryBlock> blockHandler,
+            ReaderProtocol.Assembler<RequestT, ChunkT> assembler,
+            Consumer<VerifiedBlock> blockHandler,
             Consumer<ClientException> failureHandler,
             Consumer<MalformedException> invalidReplyHandler) {
         this.context = context;
@@ -73,14 +69,13 @@ final class EntryCall {
         this.blockHandler = blockHandler;
         this.failureHandler = failureHandler;
         this.invalidReplyHandler = invalidReplyHandler;
-        assembler = new BlockAssembler(fromPosition);
+        this.assembler = assembler;
         call = connection.startStream(
-                NausetGrpc.getReadEntriesMethod(),
+                assembler.getMethod(),
                 chunk -> scheduleStep(() -> addChunk(chunk)),
                 error -> scheduleStep(() -> endError = error),
                 this::recordPart);
-        call.sendMessage(
-                ReadEntriesRequest.newBuilder().setFromPosition(fromPosition).build());
+        call.sendMessage(assembler.createRequest());
         call.halfClose();
     }
 
@@ -152,28 +147,34 @@ final class EntryCall {
         }
     }
 
-    private void addChunk(EntryChunk chunk) {
+    private void addChunk(ChunkT chunk) {
         isChunkRequested = false;
-        BlockAssembler.EncodedBlock encoded = assembler.addChunk(chunk);
+        boolean isFirstChunk = assembler.getCheckpoint() == null;
+        ReaderProtocol.ReceivedBlock received = assembler.addChunk(chunk);
         boolean isPartial = assembler.getCheckpoint() != null;
-        receivedBytes += isPartial ? chunk.getEntries().size() : 0;
-        if (encoded != null || receivedBytes >= MIN_DELIVERY_BYTES) {
+        receivedBytes += isPartial ? assembler.getEntriesBytes(chunk) : 0;
+        if (received != null || receivedBytes >= MIN_DELIVERY_BYTES) {
             hasProgress = true;
             receivedBytes = 0;
             partCount = 0;
             hasDelivered = true;
         }
         Checkpoint checkpoint = assembler.getCheckpoint();
-        if (encoded != null) {
-            CompletableFuture<EntryBlock> block = CompletableFuture.supplyAsync(
-                    () -> encoded.verifyBlock(context.getVerifier()), context.getWorkerExecutor());
-            pendingBlocks.add(new PendingBlock(encoded.entries().size(), block));
+        if (received != null) {
+            CompletableFuture<VerifiedBlock> block =
+                    CompletableFuture.supplyAsync(() -> verifyBlock(received), context.getWorkerExecutor());
+            pendingBlocks.add(new PendingBlock(received.sizeBytes(), block));
             block.whenComplete((result, failure) -> scheduleStep(() -> {}));
-        } else if (checkpoint != null && !chunk.getCheckpoint().isEmpty()) {
+        } else if (checkpoint != null && isFirstChunk) {
             headerCheck = CompletableFuture.runAsync(
                     () -> context.getVerifier().verifyCheckpoint(checkpoint), context.getWorkerExecutor());
             headerCheck.whenComplete((result, failure) -> scheduleStep(() -> {}));
         }
+    }
+
+    private VerifiedBlock verifyBlock(ReaderProtocol.ReceivedBlock received) {
+        context.getVerifier().verifyCheckpoint(received.checkpoint());
+        return received.verifier().get();
     }
 
     private static <T> T getResult(CompletableFuture<T> completed) {

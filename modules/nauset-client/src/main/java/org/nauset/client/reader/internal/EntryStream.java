@@ -1,8 +1,6 @@
 package org.nauset.client.reader.internal;
 
-import org.nauset.protocol.block.BlockHeader;
-
-/** The selector's view of one ReadEntries call. */
+/** The selector's view of one {@link EntryCall}. */
 final class EntryStream {
     private static final long NO_TIMESTAMP = Long.MAX_VALUE;
 
@@ -31,11 +29,11 @@ final class EntryStream {
     }
 
     /** Returns the block time since the stream's previous block. */
-    long recordBlock(BlockHeader header) {
-        long progressMillis = Math.max(0, header.timestampMillis() - timestampMillis);
+    long recordBlock(VerifiedBlock block) {
+        long progressMillis = Math.max(0, block.getTimestampMillis() - timestampMillis);
         stepProgressMillis += progressMillis;
-        timestampMillis = header.timestampMillis();
-        position = header.getEndPosition();
+        timestampMillis = block.getTimestampMillis();
+        position = block.getEndPosition();
         return progressMillis;
     }
 }

@@ -8,7 +8,6 @@ import org.nauset.client.internal.query.CompletionRule;
 import org.nauset.client.internal.query.QueryResult;
 import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.query.QuorumQuery;
-import org.nauset.client.reader.EntryBlock;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -21,7 +20,7 @@ final class PositionSearch implements QuorumQuery.Transport {
     private final SourceSelector selector;
     private final Supplier<Committee> committee;
     private final LongSupplier clockMillis;
-    private @Nullable QuorumQuery<EntryBlock, EntryBlock> query;
+    private @Nullable QuorumQuery<VerifiedBlock, VerifiedBlock> query;
 
     PositionSearch(SourceSelector selector, Supplier<Committee> committee, LongSupplier clockMillis) {
         this.selector = selector;
@@ -66,7 +65,7 @@ final class PositionSearch implements QuorumQuery.Transport {
         ClientException error = null;
         if (query != null) {
             query.runStep();
-            if (query.findResult() instanceof QueryResult.Failure<EntryBlock> failure) {
+            if (query.findResult() instanceof QueryResult.Failure<VerifiedBlock> failure) {
                 // The reader judges refusals itself, because a later status can withdraw one.
                 error = failure.error().isPrunedAtQuorum() ? failure.error() : null;
                 reset();

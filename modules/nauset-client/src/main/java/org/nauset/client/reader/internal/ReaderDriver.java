@@ -12,21 +12,22 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
+import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
-import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.ReaderStatistics;
-import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.ValidatorStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +42,18 @@ public final class ReaderDriver implements AutoCloseable {
     /** An idle cluster with a quorum certifies two blocks per second. */
     private static final long CHECKPOINT_TIMEOUT_MILLIS = 5000;
 
+    /** The newest verified status, which may be that of a block that adds nothing. */
+    private record Tip(long height, long endPosition, long timestampMillis) {
+        static final Tip NONE = new Tip(0, 0, 0);
+
+        boolean isBelow(BlockHeader header, long otherEndPosition) {
+            return header.height() > height || otherEndPosition > endPosition;
+        }
+    }
+
     private final ClientContext context;
     private final Credentials credentials;
+    private final ReaderProtocol protocol;
     private final EventLoop eventLoop;
     private final @Nullable Integer pinnedIndex;
     private final long startNanos = System.nanoTime();
@@ -53,27 +64,45 @@ public final class ReaderDriver implements AutoCloseable {
     private final ErrorTally errors;
     private ValidatorDirectory directory;
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
-    private final Map<Integer, EntryCall> calls = new HashMap<>();
+    private final Map<Integer, EntryCall<?, ?>> calls = new HashMap<>();
 
     /** The selector bounds its size in bytes. */
-    private final BlockingQueue<EntryBlock> blocks = new LinkedBlockingQueue<>();
+    private final BlockingQueue<VerifiedBlock> blocks = new LinkedBlockingQueue<>();
     /** Thrown once, after the blocks before it; the reader keeps trying. */
     private final AtomicReference<@Nullable ClientException> conclusiveError = new AtomicReference<>();
 
     private volatile @Nullable ClientException lastError;
     private volatile @Nullable RuntimeException closeReason;
     private volatile ReaderStatistics statistics;
-    private volatile boolean isUpToDate;
-    private volatile @Nullable BlockHeader newestHeader;
 
-    /** When newestHeader was last replaced. The first one may have any age. */
+    /** Whether checkpoints advance, and a responsive source has supplied every entry that they cover. */
+    private volatile boolean isUpToDate;
+
+    private volatile Tip tip = Tip.NONE;
+
+    /** When tip was last replaced. The first one may have any age. */
     private volatile long advanceMillis = -CHECKPOINT_TIMEOUT_MILLIS;
 
     private boolean isStarted;
 
-    /** @param pinnedIndex the only validator to read from, or null */
+    /** @param pinnedIndex the only validator to read from, or null. For a validator of an unknown epoch, this call blocks to fetch the proofs. */
     public ReaderDriver(
-            ClientContext context, Credentials credentials, long fromPosition, @Nullable Integer pinnedIndex) {
+            ClientContext context,
+            Credentials credentials,
+            ReaderProtocol protocol,
+            long fromPosition,
+            @Nullable Integer pinnedIndex) {
+        credentials.checkRole(CallerRole.READER);
+        if (fromPosition < 0 || fromPosition > ByteReader.MAX_COUNTER) {
+            throw new IllegalArgumentException(
+                    protocol.getPositionName() + "=" + fromPosition + "; expected 0 to " + ByteReader.MAX_COUNTER);
+        }
+        if (pinnedIndex != null && pinnedIndex >= context.getCommittee().nextMemberIndex()) {
+            try (ClusterClient client = new ClusterClient(context, credentials)) {
+                client.fetchEpochs();
+            }
+        }
+        this.protocol = protocol;
         this.context = context;
         this.credentials = credentials;
         eventLoop = context.selectEventLoop();
@@ -94,7 +123,7 @@ public final class ReaderDriver implements AutoCloseable {
     }
 
     /** The first call connects. Returns null if no block arrives within timeoutNanos. */
-    public @Nullable EntryBlock takeBlock(long timeoutNanos) throws InterruptedException {
+    public @Nullable VerifiedBlock takeBlock(long timeoutNanos) throws InterruptedException {
         if (!isStarted) {
             isStarted = true;
             scheduleTick();
@@ -103,10 +132,8 @@ public final class ReaderDriver implements AutoCloseable {
         long waitNanos = 0;
         do {
             checkOpen();
-            EntryBlock block = blocks.poll(waitNanos, TimeUnit.NANOSECONDS);
+            VerifiedBlock block = recordConsumption(blocks.poll(waitNanos, TimeUnit.NANOSECONDS));
             if (block != null) {
-                scheduleEvent(
-                        () -> selector.handleConsumption(block.checkpoint().header()));
                 return block;
             }
             ClientException error = conclusiveError.get();
@@ -120,23 +147,31 @@ public final class ReaderDriver implements AutoCloseable {
         return null;
     }
 
-    public @Nullable ClientException getLastError() {
-        return lastError;
+    /** Returns a block that has arrived, or null. An error stays for {@link #takeBlock}. */
+    public @Nullable VerifiedBlock pollBlock() {
+        return recordConsumption(blocks.poll());
     }
 
-    /** False if the cluster has stopped, or the reader reaches only validators that are cut off from it. */
-    public boolean hasRecentCheckpoint() {
-        return getNowMillis() - advanceMillis < CHECKPOINT_TIMEOUT_MILLIS;
+    /** The most recent failure since the last block, or else why a read has timed out; null if the cluster is only idle. */
+    public @Nullable ClientException findLastError(boolean hasTimedOut, long nextPosition) {
+        ClientException error = lastError;
+        if (error != null || !hasTimedOut || isUpToDate) {
+            return error;
+        }
+        return new ClientException(
+                ErrorCode.UNAVAILABLE,
+                (hasRecentCheckpoint()
+                                ? "no source has answered for " + protocol.getPositionName() + "=" + nextPosition
+                                        + " yet"
+                                : "no connected validator has shown a new checkpoint recently")
+                        + ": certifiedPosition=" + statistics.certifiedPosition() + ", connectionCount="
+                        + statistics.connectionCount());
     }
 
-    /** Whether checkpoints advance, and a responsive source has supplied every entry that they cover. */
-    public boolean isUpToDate() {
-        return isUpToDate;
-    }
-
-    /** The header of the newest verified checkpoint in a status, which may be that of an empty block. */
-    public @Nullable BlockHeader getNewestHeader() {
-        return newestHeader;
+    /** The time of the newest verified status if it has no entry from nextPosition on, and otherwise 0. */
+    public long findWatermarkMillis(long nextPosition) {
+        Tip newest = tip;
+        return newest.endPosition() <= nextPosition ? newest.timestampMillis() : 0;
     }
 
     public ReaderStatistics getStatistics() {
@@ -156,7 +191,8 @@ public final class ReaderDriver implements AutoCloseable {
         });
     }
 
-    private void checkOpen() {
+    /** @throws ClientException if the reader or its context is closed */
+    public void checkOpen() {
         RuntimeException reason = closeReason;
         if (reason != null) {
             throw reason;
@@ -164,6 +200,18 @@ public final class ReaderDriver implements AutoCloseable {
         if (eventLoop.isShuttingDown()) {
             throw new ClientException(ErrorCode.UNAVAILABLE, "the reader's context is closed");
         }
+    }
+
+    private @Nullable VerifiedBlock recordConsumption(@Nullable VerifiedBlock block) {
+        if (block != null) {
+            scheduleEvent(() -> selector.handleConsumption(block));
+        }
+        return block;
+    }
+
+    /** False if the cluster has stopped, or the reader reaches only validators that are cut off from it. */
+    private boolean hasRecentCheckpoint() {
+        return getNowMillis() - advanceMillis < CHECKPOINT_TIMEOUT_MILLIS;
     }
 
     private void scheduleTick() {
@@ -237,15 +285,11 @@ public final class ReaderDriver implements AutoCloseable {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
-    private void handleStatusReply(int linkIndex, CompletableFuture<ValidatorStatus> reply) {
+    private void handleStatusReply(int linkIndex, CompletableFuture<Supplier<ReaderProtocol.Status>> reply) {
         try {
-            ValidatorStatus status = ClientException.joinCall(reply);
+            Supplier<ReaderProtocol.Status> decoder = ClientException.joinCall(reply);
             errors.recordAuthentication(getValidatorIndex(linkIndex));
-            if (status.getCheckpoint().isEmpty()) {
-                handleStatus(linkIndex, 0);
-            } else {
-                verifyStatus(linkIndex, ApiMessages.decodeCheckpoint(status.getCheckpoint()));
-            }
+            verifyStatus(linkIndex, decoder.get());
         } catch (ClientException error) {
             if (selector.handleStatusFailure(linkIndex, getNowMillis())) {
                 recordError(linkIndex, error, false);
@@ -256,31 +300,25 @@ public final class ReaderDriver implements AutoCloseable {
     }
 
     /** Only a checkpoint above all known ones is worth a pairing check. */
-    private void verifyStatus(int linkIndex, Checkpoint checkpoint) {
-        long endPosition = checkpoint.header().getEndPosition();
-        CompletableFuture<Boolean> verdict = isNewest(checkpoint.header())
-                ? context.verifyCheckpoint(checkpoint)
-                : CompletableFuture.completedFuture(true);
+    private void verifyStatus(int linkIndex, ReaderProtocol.Status status) {
+        Checkpoint checkpoint = status.checkpoint();
+        if (checkpoint == null || !tip.isBelow(checkpoint.header(), status.endPosition())) {
+            selector.handleStatus(linkIndex, Math.min(status.endPosition(), tip.endPosition()), getNowMillis());
+            return;
+        }
+        CompletableFuture<Boolean> verdict = context.verifyCheckpoint(checkpoint);
         runWhenDone(linkIndex, verdict, () -> {
-            if (verdict.join()) {
-                if (isNewest(checkpoint.header())) {
-                    advanceMillis = newestHeader == null ? advanceMillis : getNowMillis();
-                    newestHeader = checkpoint.header();
-                }
-                handleStatus(linkIndex, endPosition);
-            } else {
+            if (!verdict.join()) {
                 handleInvalidReply(linkIndex, new MalformedException("the status has a forged checkpoint"));
+                return;
             }
+            BlockHeader header = checkpoint.header();
+            if (tip.isBelow(header, status.endPosition())) {
+                advanceMillis = tip.equals(Tip.NONE) ? advanceMillis : getNowMillis();
+                tip = new Tip(header.height(), status.endPosition(), header.timestampMillis());
+            }
+            selector.handleStatus(linkIndex, status.endPosition(), getNowMillis());
         });
-    }
-
-    private void handleStatus(int linkIndex, long endPosition) {
-        selector.handleStatus(linkIndex, endPosition, getNowMillis());
-    }
-
-    private boolean isNewest(BlockHeader header) {
-        BlockHeader newest = newestHeader;
-        return newest == null || header.height() > newest.height() || header.getEndPosition() > newest.getEndPosition();
     }
 
     /** Skips handler if the connection has been closed meanwhile. */
@@ -318,8 +356,9 @@ public final class ReaderDriver implements AutoCloseable {
         lastError = pinnedIndex == null && error.getCode() == ErrorCode.PRUNED
                 ? new ClientException(
                         ErrorCode.UNAVAILABLE,
-                        "no validator has supplied position=%s yet (%s)"
+                        "no validator has supplied %s=%s yet (%s)"
                                 .formatted(
+                                        protocol.getPositionName(),
                                         selector.getReceivedPosition(),
                                         error.getError().getMessage()))
                 : error;
@@ -344,7 +383,8 @@ public final class ReaderDriver implements AutoCloseable {
         @Override
         public void requestStatus(int linkIndex) {
             ValidatorConnection connection = getConnection(linkIndex);
-            CompletableFuture<ValidatorStatus> reply = connection.requestStatus(STATUS_TIMEOUT);
+            CompletableFuture<Supplier<ReaderProtocol.Status>> reply =
+                    protocol.requestStatus(connection, tip.height(), STATUS_TIMEOUT);
             runWhenDone(linkIndex, reply, () -> handleStatusReply(linkIndex, reply));
         }
 
@@ -352,11 +392,11 @@ public final class ReaderDriver implements AutoCloseable {
         public void openStream(int linkIndex, long fromPosition) {
             calls.put(
                     linkIndex,
-                    new EntryCall(
+                    new EntryCall<>(
                             context,
                             ReaderDriver.this::scheduleEvent,
                             getConnection(linkIndex),
-                            fromPosition,
+                            protocol.createAssembler(fromPosition),
                             block -> selector.handleBlock(linkIndex, block, getNowMillis()),
                             error -> handleStreamEnd(linkIndex, error),
                             cause -> handleInvalidReply(linkIndex, cause)));
@@ -382,7 +422,7 @@ public final class ReaderDriver implements AutoCloseable {
         }
 
         @Override
-        public void deliverBlock(EntryBlock block) {
+        public void deliverBlock(VerifiedBlock block) {
             errors.clear();
             search.reset();
             lastError = null;

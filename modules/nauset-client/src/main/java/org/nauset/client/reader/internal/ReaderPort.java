@@ -1,7 +1,5 @@
 package org.nauset.client.reader.internal;
 
-import org.nauset.client.reader.EntryBlock;
-
 /** The effects of a {@link SourceSelector}. No method calls back into the selector before it returns. */
 interface ReaderPort {
     /** Connects if necessary. The result is one call of handleStatus or handleStatusFailure. */
@@ -18,5 +16,5 @@ interface ReaderPort {
     void closeConnection(int validatorIndex);
 
     /** Blocks are delivered in position order, without gaps or repeats. */
-    void deliverBlock(EntryBlock block);
+    void deliverBlock(VerifiedBlock block);
 }

@@ -11,9 +11,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.ReaderStatistics;
-import org.nauset.protocol.block.BlockHeader;
 
 /**
  * Decides which validators a reader streams from. Deterministic, and for one thread; times are milliseconds since the
@@ -186,12 +184,11 @@ final class SourceSelector {
     }
 
     /** @param block the stream's next block, whole and verified */
-    void handleBlock(int validatorIndex, EntryBlock block, long nowMillis) {
+    void handleBlock(int validatorIndex, VerifiedBlock block, long nowMillis) {
         EntryStream stream = Objects.requireNonNull(streams.get(validatorIndex));
-        BlockHeader header = block.checkpoint().header();
         boolean isSource = isSource(stream);
-        meter.recordProof(header.getEndPosition(), nowMillis);
-        long progressMillis = stream.recordBlock(header);
+        meter.recordProof(block.getEndPosition(), nowMillis);
+        long progressMillis = stream.recordBlock(block);
         if (buffer.addBlock(block)) {
             meter.recordProgress(progressMillis);
             if (isSource) {
@@ -201,11 +198,11 @@ final class SourceSelector {
         }
         stream.link.failureCount = 0;
         rangeEntryCount =
-                Math.max(header.entryCount(), RANGE_BYTES * header.entryCount() / header.computeEntriesBytes());
+                Math.max(block.entries().size(), RANGE_BYTES * block.entries().size() / block.sizeBytes());
     }
 
-    void handleConsumption(BlockHeader header) {
-        buffer.recordConsumption(header);
+    void handleConsumption(VerifiedBlock block) {
+        buffer.recordConsumption(block);
     }
 
     /** The lowest position that no stream has supplied. */

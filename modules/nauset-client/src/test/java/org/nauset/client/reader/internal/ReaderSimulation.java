@@ -13,7 +13,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.nauset.client.ClientException;
-import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.ReaderStatistics;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
@@ -87,7 +86,7 @@ final class ReaderSimulation implements ReaderPort {
     private final long historyMillis;
     private SourceSelector selector;
     private final PositionSearch search;
-    private final Queue<BlockHeader> deliveredHeaders = new ArrayDeque<>();
+    private final Queue<VerifiedBlock> deliveredBlocks = new ArrayDeque<>();
     private long applicationFreeMillis;
 
     /** @param historyMillis the age of the cluster when the reader starts at position 0 */
@@ -175,9 +174,9 @@ final class ReaderSimulation implements ReaderPort {
     }
 
     @Override
-    public void deliverBlock(EntryBlock block) {
+    public void deliverBlock(VerifiedBlock block) {
         search.reset();
-        deliveredHeaders.add(block.checkpoint().header());
+        deliveredBlocks.add(block);
     }
 
     private long computeReplyMillis(Validator validator) {
@@ -230,7 +229,13 @@ final class ReaderSimulation implements ReaderPort {
             validator.transferredBytes -= (double) BLOCK_BYTES;
             Checkpoint checkpoint = new Checkpoint(createHeader(validator.nextBlockIndex++), Bytes.EMPTY);
             selector.handleBlock(
-                    index, new EntryBlock(checkpoint, Collections.nCopies(BLOCK_ENTRY_COUNT, null)), nowMillis);
+                    index,
+                    new VerifiedBlock(
+                            checkpoint,
+                            checkpoint.header().firstPosition(),
+                            Collections.nCopies(BLOCK_ENTRY_COUNT, null),
+                            BLOCK_BYTES),
+                    nowMillis);
         }
         if (!isSending(validator)) {
             validator.transferredBytes = 0;
@@ -260,12 +265,13 @@ final class ReaderSimulation implements ReaderPort {
 
     private void consumeBlocks() {
         applicationFreeMillis = Math.max(applicationFreeMillis, nowMillis - TICK_MILLIS);
-        while (!isApplicationPaused && !deliveredHeaders.isEmpty() && applicationFreeMillis <= nowMillis) {
-            BlockHeader header = deliveredHeaders.remove();
+        while (!isApplicationPaused && !deliveredBlocks.isEmpty() && applicationFreeMillis <= nowMillis) {
+            VerifiedBlock block = deliveredBlocks.remove();
+            BlockHeader header = block.checkpoint().header();
             assertThat(header.firstPosition()).isEqualTo(consumedPosition);
             consumedPosition = header.getEndPosition();
             applicationFreeMillis += applicationMillisPerBlock;
-            selector.handleConsumption(header);
+            selector.handleConsumption(block);
         }
     }
 

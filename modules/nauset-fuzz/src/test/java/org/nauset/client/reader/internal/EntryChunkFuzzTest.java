@@ -5,18 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.fuzz.FuzzSupport;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.grpc.EntryChunk;
 
 /** The input is the entries that a validator streams under a valid checkpoint. Only the real ones may come out. */
 class EntryChunkFuzzTest {
-    private static final ReceiptVerifier VERIFIER = new ReceiptVerifier(SampleValues.GENESIS);
     private static final CertifiedBlock BLOCK = FuzzSupport.createSignedBlock(1);
     private static final EntryChunk FIRST_CHUNK = ApiMessages.encodeChunk(BLOCK, 0, 1);
 
@@ -24,13 +21,14 @@ class EntryChunkFuzzTest {
     @FuzzTest
     void fuzzEntryChunk(byte[] input) throws Exception {
         FuzzSupport.checkParser(input, MalformedException.class, () -> {
-            BlockAssembler assembler = new BlockAssembler(BLOCK.getHeader().firstPosition());
+            ReaderProtocol.Assembler<?, EntryChunk> assembler =
+                    new OrderProtocol().createAssembler(BLOCK.getHeader().firstPosition());
             assembler.addChunk(FIRST_CHUNK);
-            BlockAssembler.EncodedBlock block = assembler.addChunk(EntryChunk.newBuilder()
+            ReaderProtocol.ReceivedBlock block = assembler.addChunk(EntryChunk.newBuilder()
                     .setEntries(ApiMessages.toByteString(Bytes.wrap(input)))
                     .build());
             if (block != null) {
-                assertThat(block.verifyBlock(VERIFIER).entries()).isEqualTo(BLOCK.entries());
+                assertThat(block.verifier().get().entries()).isEqualTo(BLOCK.entries());
             }
         });
     }

@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,15 +10,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.internal.query.CompletionRule;
+import org.nauset.client.internal.query.QuerySchedule;
+import org.nauset.client.internal.query.QuorumQuery;
 import org.nauset.client.internal.routing.Backoff;
 import org.nauset.client.internal.routing.ValidatorDirectory;
-import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.EntryLeaf;
@@ -49,6 +54,7 @@ public final class GatewayClaim implements AutoCloseable {
 
     private final ClientContext context;
     private final Credentials credentials;
+    private final EventLoop eventLoop;
     /** Never 0, which means no claim. */
     private final long claimId = new SecureRandom().nextLong() | 1;
 
@@ -59,22 +65,20 @@ public final class GatewayClaim implements AutoCloseable {
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
     private final Map<Integer, Long> grantNanos = new HashMap<>();
     private final Set<Integer> denyingValidators = new HashSet<>();
-    private final Set<Integer> polledValidators = new HashSet<>();
     private final Map<Integer, Assignment> assignments = new HashMap<>();
-    private final Map<Integer, ScheduledFuture<?>> renewals = new HashMap<>();
 
     /** The last ordinal whose ownership has been in question, or -1. */
     private long awaitedOrdinal = -1;
 
-    private ValidatorDirectory directory;
-    private final ErrorTally errors;
+    private Renewals renewals;
+    private @Nullable ScheduledFuture<?> nextStep;
     private boolean isClosed;
 
     private GatewayClaim(ClientContext context, Credentials credentials) {
         this.context = context;
         this.credentials = credentials;
-        directory = context.getDirectory();
-        errors = new ErrorTally(context::getCommittee);
+        eventLoop = context.selectEventLoop();
+        renewals = new Renewals(context.getDirectory());
     }
 
     /**
@@ -90,6 +94,7 @@ public final class GatewayClaim implements AutoCloseable {
             GatewayClaim claim = new GatewayClaim(context, credentials);
             boolean isGranted = false;
             try {
+                claim.runStep();
                 isGranted = claim.waitForQuorum(deadlineNanos);
             } finally {
                 if (!isGranted) {
@@ -142,7 +147,7 @@ public final class GatewayClaim implements AutoCloseable {
         recordFinalEntry(leaf);
         awaitedOrdinal = ordinal;
         while (!isAssigned(ordinal)) {
-            Committee committee = directory.getCommittee();
+            Committee committee = renewals.directory.getCommittee();
             long contestedCount = countAssignments(assignment -> assignment.firstOrdinal() > ordinal);
             if (countAssignments(assignment -> assignment.endOrdinal() > ordinal) < committee.getQuorumSize()) {
                 noQuorumNanos = System.nanoTime();
@@ -153,16 +158,10 @@ public final class GatewayClaim implements AutoCloseable {
                 throw createContentionError();
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw errors.createFailure("quorumSize=" + committee.getQuorumSize()
+                throw renewals.query.createFailure("quorumSize=" + committee.getQuorumSize()
                         + " validators have not confirmed the claim on the gateway key within the timeout");
             }
-            renewals.forEach((validatorIndex, renewal) -> {
-                if (needsConfirmation(validatorIndex)
-                        && renewal.getDelay(TimeUnit.MILLISECONDS) > CONFIRMATION_POLL_MILLIS
-                        && renewal.cancel(false)) {
-                    context.selectEventLoop().execute(() -> requestGrant(validatorIndex));
-                }
-            });
+            runStep();
             wait(RENEWAL_MILLIS);
         }
     }
@@ -179,7 +178,7 @@ public final class GatewayClaim implements AutoCloseable {
 
     private synchronized boolean isAssigned(long ordinal) {
         return countAssignments(assignment -> assignment.firstOrdinal() <= ordinal && ordinal < assignment.endOrdinal())
-                >= directory.getCommittee().getQuorumSize();
+                >= renewals.directory.getCommittee().getQuorumSize();
     }
 
     /** A validator releases the key when the connection closes. */
@@ -196,43 +195,55 @@ public final class GatewayClaim implements AutoCloseable {
     /** Returns false if another process contends for the key. */
     private synchronized boolean waitForQuorum(long deadlineNanos) throws InterruptedException {
         long startNanos = System.nanoTime();
-        updateValidators();
+        if (!context.getDirectory().equals(renewals.directory)) {
+            runStep();
+        }
         for (long nowNanos = startNanos;
-                countGrants(nowNanos) < directory.getCommittee().getQuorumSize();
+                countGrants(nowNanos) < renewals.directory.getCommittee().getQuorumSize();
                 nowNanos = System.nanoTime()) {
             // Up to f denials may be lies, so they count only once all other validators have had time to answer.
             int toleratedCount = nowNanos - startNanos < GRANT_VALIDITY.toNanos()
-                    ? directory.getCommittee().getFaultBound()
+                    ? renewals.directory.getCommittee().getFaultBound()
                     : 0;
             if (denyingValidators.size() > toleratedCount) {
                 return false;
             }
-            if (nowNanos - deadlineNanos >= 0 || errors.findConclusiveError() != null) {
-                throw errors.createFailure(
+            if (nowNanos - deadlineNanos >= 0 || renewals.query.findResult() != null) {
+                throw renewals.query.createFailure(
                         "replyCount=" + countGrants(nowNanos) + " within the timeout; expected quorumSize="
-                                + directory.getCommittee().getQuorumSize());
+                                + renewals.directory.getCommittee().getQuorumSize());
             }
             wait(RENEWAL_MILLIS);
         }
         return true;
     }
 
-    /** Discards the replies of validators that a new epoch has removed or changed, and polls those that it has added. */
-    private void updateValidators() {
-        ValidatorDirectory previous = directory;
-        directory = context.getDirectory();
-        if (directory.equals(previous) && !polledValidators.isEmpty()) {
+    /** Sends the requests that are due, and schedules the next step. */
+    private synchronized void runStep() {
+        if (isClosed) {
             return;
         }
-        for (ValidatorConnection connection : List.copyOf(connections.values())) {
-            if (!directory.isUnchanged(connection.getValidatorIndex(), previous)) {
-                closeConnection(connection);
-            }
+        updateEpoch();
+        connections.keySet().stream()
+                .filter(this::lacksAssignment)
+                .forEach(index -> renewals.query.limitPollDelay(index, CONFIRMATION_POLL_MILLIS));
+        long delayMillis = renewals.query.runStep() - getMillis();
+        if (nextStep != null) {
+            nextStep.cancel(false);
         }
-        for (int validatorIndex : context.listValidators(credentials)) {
-            if (polledValidators.add(validatorIndex)) {
-                requestGrant(validatorIndex);
+        nextStep = eventLoop.schedule(this::runStep, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Discards the replies of validators that a new epoch has removed or changed. The others keep their connections, and so their grants. */
+    private void updateEpoch() {
+        ValidatorDirectory directory = context.getDirectory();
+        if (!directory.equals(renewals.directory)) {
+            for (ValidatorConnection connection : List.copyOf(connections.values())) {
+                if (!directory.isUnchanged(connection.getValidatorIndex(), renewals.directory)) {
+                    closeConnection(connection);
+                }
             }
+            renewals = new Renewals(directory);
         }
     }
 
@@ -246,18 +257,13 @@ public final class GatewayClaim implements AutoCloseable {
 
     private long countAssignments(Predicate<Assignment> filter) {
         return assignments.entrySet().stream()
-                .filter(entry -> directory.hasValidator(entry.getKey()) && filter.test(entry.getValue()))
+                .filter(entry -> renewals.directory.hasValidator(entry.getKey()) && filter.test(entry.getValue()))
                 .count();
     }
 
     private boolean lacksAssignment(int validatorIndex) {
         Assignment assignment = assignments.get(validatorIndex);
         return (assignment == null ? 0 : assignment.endOrdinal()) <= awaitedOrdinal && !isAssigned(awaitedOrdinal);
-    }
-
-    /** A validator whose last call has failed is asked only at the interval of renewals. */
-    private boolean needsConfirmation(int validatorIndex) {
-        return connections.containsKey(validatorIndex) && lacksAssignment(validatorIndex);
     }
 
     private int countGrants(long nowNanos) {
@@ -268,59 +274,83 @@ public final class GatewayClaim implements AutoCloseable {
         return grantCount;
     }
 
-    private synchronized void requestGrant(int validatorIndex) {
-        if (isClosed || !directory.hasValidator(validatorIndex)) {
-            polledValidators.remove(validatorIndex);
-            return;
-        }
-        ValidatorConnection connection = connections.computeIfAbsent(
-                validatorIndex, index -> context.openConnection(credentials, index, context.selectEventLoop()));
-        long requestNanos = System.nanoTime();
-        GetGatewayStatusRequest request = GetGatewayStatusRequest.newBuilder()
-                .setClaimId(claimId)
-                .setOwnEndOrdinal(lacksAssignment(validatorIndex) ? ownEndOrdinal.get() : 0)
-                .build();
-        CompletableFuture<GatewayStatus> reply =
-                connection.callUnary(NausetGrpc.getGetGatewayStatusMethod(), request, GRANT_VALIDITY);
-        reply.whenComplete((result, failure) -> handleReply(connection, request, requestNanos, reply));
+    private static long getMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    private synchronized void handleReply(
-            ValidatorConnection connection,
-            GetGatewayStatusRequest request,
-            long requestNanos,
-            CompletableFuture<GatewayStatus> reply) {
-        if (isClosed) {
-            return;
+    /** The poll of one epoch's validators. It ends only with a refusal of the key. The claim's monitor guards it. */
+    private final class Renewals implements QuorumQuery.Transport {
+        final ValidatorDirectory directory;
+        final QuorumQuery<GatewayStatus, GatewayStatus> query;
+
+        Renewals(ValidatorDirectory directory) {
+            this.directory = directory;
+            query = new QuorumQuery<>(
+                    directory.getCommittee(),
+                    directory.listValidators(credentials.getCaller().memberIndex(), ThreadLocalRandom.current()),
+                    CompletionRule.combineQuorum(directory.getCommittee(), (validatorIndex, status) -> null),
+                    QuerySchedule.createBroadcast(RENEWAL_MILLIS, Integer.MAX_VALUE),
+                    this,
+                    GatewayClaim::getMillis);
         }
-        int validatorIndex = connection.getValidatorIndex();
-        denyingValidators.remove(validatorIndex);
-        grantNanos.remove(validatorIndex);
-        try {
-            GatewayStatus status = ClientException.joinCall(reply);
-            if (status.getIsClaimedByOther()) {
-                denyingValidators.add(validatorIndex);
-            } else if (connections.containsKey(validatorIndex)) {
-                grantNanos.put(validatorIndex, requestNanos);
-            }
-            if (request.getOwnEndOrdinal() > 0 && status.getHasAssignedEntries()) {
-                assignments.put(
-                        validatorIndex,
-                        new Assignment(
-                                status.getContestedEndOrdinal(),
-                                Math.min(request.getOwnEndOrdinal(), status.getNextOrdinal())));
-            }
-            errors.removeError(validatorIndex);
-        } catch (ClientException error) {
-            errors.addError(validatorIndex, error);
-            closeConnection(connection);
+
+        @Override
+        public boolean trySendRequest(int validatorIndex) {
+            ValidatorConnection connection = connections.computeIfAbsent(
+                    validatorIndex, index -> context.openConnection(credentials, index, context.selectEventLoop()));
+            long requestNanos = System.nanoTime();
+            GetGatewayStatusRequest request = GetGatewayStatusRequest.newBuilder()
+                    .setClaimId(claimId)
+                    .setOwnEndOrdinal(lacksAssignment(validatorIndex) ? ownEndOrdinal.get() : 0)
+                    .build();
+            CompletableFuture<GatewayStatus> reply =
+                    connection.callUnary(NausetGrpc.getGetGatewayStatusMethod(), request, GRANT_VALIDITY);
+            reply.whenCompleteAsync(
+                    (result, failure) -> {
+                        synchronized (GatewayClaim.this) {
+                            handleReply(connection, request, requestNanos, reply);
+                            runStep();
+                            GatewayClaim.this.notifyAll();
+                        }
+                    },
+                    eventLoop);
+            return true;
         }
-        updateValidators();
-        notifyAll();
-        long delayMillis = needsConfirmation(validatorIndex) ? CONFIRMATION_POLL_MILLIS : RENEWAL_MILLIS;
-        renewals.put(
-                validatorIndex,
-                context.selectEventLoop()
-                        .schedule(() -> requestGrant(validatorIndex), delayMillis, TimeUnit.MILLISECONDS));
+
+        /** Each request ends by itself. */
+        @Override
+        public void abortRequest(int validatorIndex) {}
+
+        private void handleReply(
+                ValidatorConnection connection,
+                GetGatewayStatusRequest request,
+                long requestNanos,
+                CompletableFuture<GatewayStatus> reply) {
+            if (isClosed || !equals(renewals)) {
+                return;
+            }
+            int validatorIndex = connection.getValidatorIndex();
+            denyingValidators.remove(validatorIndex);
+            grantNanos.remove(validatorIndex);
+            try {
+                GatewayStatus status = ClientException.joinCall(reply);
+                if (status.getIsClaimedByOther()) {
+                    denyingValidators.add(validatorIndex);
+                } else {
+                    grantNanos.put(validatorIndex, requestNanos);
+                }
+                if (request.getOwnEndOrdinal() > 0 && status.getHasAssignedEntries()) {
+                    assignments.put(
+                            validatorIndex,
+                            new Assignment(
+                                    status.getContestedEndOrdinal(),
+                                    Math.min(request.getOwnEndOrdinal(), status.getNextOrdinal())));
+                }
+                query.recordReply(validatorIndex, status);
+            } catch (ClientException error) {
+                closeConnection(connection);
+                query.recordError(validatorIndex, error);
+            }
+        }
     }
 }

@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.protocol.block.Receipt;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 
@@ -33,7 +34,7 @@ final class RetainedOrdinalSearch {
     /** Each validator's proof lowers one result. A liar could otherwise release its receipts one search at a time. */
     private final BitSet followedValidators = new BitSet();
 
-    private int epoch;
+    private @Nullable StatusQuery query;
     private long prunedOrdinal;
     /** Long.MAX_VALUE until a quorum has finished. */
     private long deadlineMillis;
@@ -46,46 +47,50 @@ final class RetainedOrdinalSearch {
 
     void startSearch(long ordinal) {
         stopSearch();
-        Committee committee = ports.getCommittee();
-        epoch = committee.epoch();
         prunedOrdinal = ordinal;
         deadlineMillis = Long.MAX_VALUE;
-        committee.listMemberIndexes().forEach(index -> bisections.add(new Bisection(index)));
+        query = new StatusQuery(ports, ports.getCommittee().getQuorumSize(), 0, QuerySchedule.NEVER, eventHandler) {
+            @Override
+            Exchange createExchange(int validatorIndex) {
+                Bisection bisection = new Bisection(this, validatorIndex);
+                bisections.add(bisection);
+                return bisection;
+            }
+        };
     }
 
     boolean isRunning() {
-        return !bisections.isEmpty();
+        return query != null;
     }
 
     /** Returns when to call it again. */
     long runStep(long nowMillis) {
-        if (!isRunning()) {
-            return Long.MAX_VALUE;
-        }
-        Committee committee = ports.getCommittee();
-        if (committee.epoch() != epoch) {
+        if (query != null && query.hasEpochEnded()) {
             startSearch(prunedOrdinal);
         }
+        if (query == null) {
+            return Long.MAX_VALUE;
+        }
+        long dueMillis = query.runStep();
         List<Bisection> finished = bisections.stream()
                 .filter(bisection -> bisection.isFinished)
                 .sorted(Comparator.comparingLong(bisection -> bisection.highOrdinal))
                 .toList();
-        if (finished.size() >= committee.getQuorumSize()) {
+        if (finished.size() >= query.committee.getQuorumSize()) {
             deadlineMillis = Math.min(deadlineMillis, nowMillis + STRAGGLER_TIMEOUT_MILLIS);
+            if (finished.size() == bisections.size() || nowMillis >= deadlineMillis) {
+                finishSearch(finished, query.committee.getFaultBound());
+                return nowMillis;
+            }
         }
-        if (finished.size() == bisections.size() || nowMillis >= deadlineMillis) {
-            finishSearch(finished, committee.getFaultBound());
-            return nowMillis;
-        }
-        long dueMillis = deadlineMillis;
-        for (Bisection bisection : bisections) {
-            dueMillis = Math.min(dueMillis, bisection.runStep(nowMillis));
-        }
-        return dueMillis;
+        return Math.min(dueMillis, deadlineMillis);
     }
 
     void stopSearch() {
-        bisections.forEach(Bisection::stopProbe);
+        if (query != null) {
+            query.close();
+            query = null;
+        }
         bisections.clear();
     }
 
@@ -111,8 +116,7 @@ final class RetainedOrdinalSearch {
         listener.handleRetainedOrdinal(commonOrdinal, revokedCount > faultBound);
     }
 
-    private final class Bisection extends StatusProbe {
-        final int validatorIndex;
+    private final class Bisection extends StatusQuery.Exchange {
         /** Pruned. */
         long lowOrdinal = prunedOrdinal;
         /** Delivered if hasReceipt, and otherwise the validator's next ordinal. */
@@ -123,24 +127,24 @@ final class RetainedOrdinalSearch {
         boolean isRevoked;
         boolean isFinished;
 
-        Bisection(int validatorIndex) {
-            super(ports, validatorIndex, eventHandler);
-            this.validatorIndex = validatorIndex;
+        Bisection(StatusQuery owner, int validatorIndex) {
+            owner.super(validatorIndex);
         }
 
         @Override
         void processStatus(GatewayStatus status) {
-            // Otherwise the validator lags.
             if (status.getNextOrdinal() > lowOrdinal) {
                 highOrdinal = hasReceipt ? highOrdinal : status.getNextOrdinal();
                 isRevoked = status.getIsRevoked();
                 probeMidpoint();
+            } else {
+                failRequest("the validator lags, with nextOrdinal=" + status.getNextOrdinal());
             }
         }
 
         @Override
         public void handleReceipts(List<Receipt> receipts, long endOrdinal) {
-            awaitReply().stopReceipts();
+            continueRequest().stopReceipts();
             highOrdinal = probedOrdinal;
             hasReceipt = true;
             probeMidpoint();
@@ -161,10 +165,11 @@ final class RetainedOrdinalSearch {
         private void probeMidpoint() {
             isFinished = highOrdinal - lowOrdinal == 1;
             if (isFinished) {
-                stopProbe();
+                closeConnection();
+                completeRequest();
             } else {
                 probedOrdinal = lowOrdinal + (highOrdinal - lowOrdinal) / 2;
-                awaitReply().startReceipts(probedOrdinal);
+                continueRequest().startReceipts(probedOrdinal);
             }
         }
     }

@@ -166,7 +166,7 @@ final class SessionDriver extends AbstractGatewayDriver {
     long runStep(long nowMillis) {
         long dueMillis = isRevoked ? Long.MAX_VALUE : runRouterStep(0);
         dueMillis = Math.min(dueMillis, ordinalSearch.runStep(nowMillis));
-        return sessionId.isNone() && !isRevoked ? Math.min(dueMillis, sessionIdPoll.runStep(nowMillis)) : dueMillis;
+        return sessionId.isNone() && !isRevoked ? Math.min(dueMillis, sessionIdPoll.runStep()) : dueMillis;
     }
 
     @Override

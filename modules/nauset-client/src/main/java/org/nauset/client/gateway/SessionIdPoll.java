@@ -2,41 +2,29 @@ package org.nauset.client.gateway;
 
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.internal.routing.GatewayPorts;
-import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.SessionId;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.GatewayStatus;
 
 /**
  * Asks validators for the gateway's session ID, and reports each ID on which more than f agree. It starts with f + 1 validators,
- * and adds as many whenever it has not been stopped in time, because liars and a lagging validator can agree on an earlier ID.
+ * and adds others whenever it has not been stopped in time, because liars and a lagging validator can agree on an earlier ID.
  * Only the event loop uses it.
  */
 final class SessionIdPoll {
     /** A little more than opening a session usually takes. */
-    private static final long WIDENING_INTERVAL_MILLIS = 1000;
+    private static final long HEDGE_DELAY_MILLIS = 1000;
+
+    private static final long POLL_INTERVAL_MILLIS = 500;
 
     private final GatewayPorts ports;
     private final Consumer<SessionId> idHandler;
     private final Runnable eventHandler;
-    // Both by validator index.
-    private final Map<Integer, StatusProbe> probes = new LinkedHashMap<>();
-    private final Map<Integer, SessionId> reportedIds = new HashMap<>();
-
-    /** The validators of epoch, in the order in which they are asked. */
-    private List<Integer> validatorIndexes = List.of();
-
-    /** -1 while the poll is stopped. */
-    private int epoch = -1;
-
-    private long wideningMillis;
+    private @Nullable IdQuery query;
 
     SessionIdPoll(GatewayPorts ports, Consumer<SessionId> idHandler, Runnable eventHandler) {
         this.ports = ports;
@@ -45,60 +33,58 @@ final class SessionIdPoll {
     }
 
     /** Starts the poll if it is stopped. Returns when to call it again. */
-    long runStep(long nowMillis) {
-        ValidatorDirectory directory = ports.getDirectory();
-        if (directory.getCommittee().epoch() != epoch) {
+    long runStep() {
+        if (query == null || query.hasEpochEnded()) {
             stopPolling();
-            epoch = directory.getCommittee().epoch();
-            validatorIndexes = directory.listValidators(
-                    ports.getIdentity().memberIndex(),
-                    new Random(ports.getRandom().nextLong()));
-            wideningMillis = nowMillis;
+            query = new IdQuery();
         }
-        if (nowMillis >= wideningMillis) {
-            wideningMillis = nowMillis + WIDENING_INTERVAL_MILLIS;
-            validatorIndexes.stream()
-                    .skip(probes.size())
-                    .limit(directory.getCommittee().getFaultBound() + 1L)
-                    .forEach(index -> probes.put(index, createProbe(index)));
-        }
-        long dueMillis = wideningMillis;
-        for (StatusProbe probe : probes.values()) {
-            dueMillis = Math.min(dueMillis, probe.runStep(nowMillis));
-        }
-        return dueMillis;
+        return query.runStep();
     }
 
     void stopPolling() {
-        probes.values().forEach(StatusProbe::stopProbe);
-        probes.clear();
-        reportedIds.clear();
-        epoch = -1;
-    }
-
-    private StatusProbe createProbe(int validatorIndex) {
-        return new StatusProbe(ports, validatorIndex, eventHandler) {
-            @Override
-            void processStatus(GatewayStatus status) {
-                recordStatus(validatorIndex, status);
-            }
-        };
-    }
-
-    private void recordStatus(int validatorIndex, GatewayStatus status) {
-        SessionId id;
-        try {
-            id = new SessionId(status.getSessionNumber(), status.getSessionNonce());
-        } catch (MalformedException exception) {
-            // Only a liar reports an ID that no gateway can have.
-            return;
+        if (query != null) {
+            query.close();
+            query = null;
         }
-        reportedIds.put(validatorIndex, id);
-        Committee committee = ports.getCommittee();
-        if (committee.epoch() == epoch && Collections.frequency(reportedIds.values(), id) > committee.getFaultBound()) {
-            // A repeat needs new reports.
-            reportedIds.values().removeIf(id::equals);
-            idHandler.accept(id);
+    }
+
+    private final class IdQuery extends StatusQuery {
+        private final Map<Integer, SessionId> idsByValidator = new HashMap<>();
+
+        IdQuery() {
+            super(
+                    ports,
+                    ports.getCommittee().getFaultBound() + 1,
+                    HEDGE_DELAY_MILLIS,
+                    POLL_INTERVAL_MILLIS,
+                    eventHandler);
+        }
+
+        @Override
+        Exchange createExchange(int index) {
+            return new Exchange(index) {
+                @Override
+                void processStatus(GatewayStatus status) {
+                    completeRequest();
+                    recordStatus(validatorIndex, status);
+                }
+            };
+        }
+
+        private void recordStatus(int validatorIndex, GatewayStatus status) {
+            SessionId id;
+            try {
+                id = new SessionId(status.getSessionNumber(), status.getSessionNonce());
+            } catch (MalformedException exception) {
+                // Only a liar reports an ID that no gateway can have.
+                return;
+            }
+            idsByValidator.put(validatorIndex, id);
+            if (!hasEpochEnded() && Collections.frequency(idsByValidator.values(), id) > committee.getFaultBound()) {
+                // A repeat needs new reports.
+                idsByValidator.values().removeIf(id::equals);
+                idHandler.accept(id);
+            }
         }
     }
 }

@@ -106,7 +106,7 @@ public final class QuorumQuery<R, T> {
         pauseDetector = new PauseDetector(clockMillis);
         errors = new ErrorTally(() -> committee, clockMillis);
         validatorIndexes.forEach(index -> validators.put(index, new ValidatorState(index)));
-        selectedCount = schedule.hedgeDelayMillis() == 0 ? validators.size() : 1;
+        selectedCount = schedule.hedgeDelayMillis() == 0 ? validators.size() : Math.min(rule.minReplyCount(), validators.size());
         hedgeMillis = clockMillis.getAsLong() + schedule.hedgeDelayMillis();
     }
 
@@ -167,6 +167,14 @@ public final class QuorumQuery<R, T> {
         errors.removeError(validatorIndex);
         validator.failureCount = 0;
         endRequest(validator, schedule.pollIntervalMillis());
+    }
+
+    /** Unless the validator's last request has failed, its next one is due within maxDelayMillis. */
+    public void limitPollDelay(int validatorIndex, long maxDelayMillis) {
+        ValidatorState validator = validators.get(validatorIndex);
+        if (validator != null && validator.failureCount == 0) {
+            validator.nextRequestMillis = Math.min(validator.nextRequestMillis, clockMillis.getAsLong() + maxDelayMillis);
+        }
     }
 
     /** A part of a reply has arrived. On a slow link, a whole one takes longer than any timeout. The caller limits the parts. */

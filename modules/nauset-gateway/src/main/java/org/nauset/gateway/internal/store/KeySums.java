@@ -11,13 +11,14 @@ import org.nauset.protocol.encoding.Bytes;
 
 /**
  * The sum of the keys' checksums in each bucket, which is the range of the keys with one prefix. A bucket that the database returns
- * with that sum is complete, so it proves the absence of every other key. It takes at most 3 bytes per key.
+ * with that sum is complete, so it proves the absence of every other key. Each bucket also has a Bloom filter of one word, which
+ * proves the absence of most new keys without a query. Together they take at most 6 bytes per key.
  *
  * <p>When the buckets are full, their number doubles, a few at a time and in the order of their prefixes.
  */
 final class KeySums {
     private static final int MIN_PREFIX_BITS = 4;
-    /** 256 MiB. Above 268 million keys, the buckets grow instead. */
+    /** 512 MiB. Above 268 million keys, the buckets grow instead. */
     private static final int MAX_PREFIX_BITS = 26;
 
     private static final int MAX_KEYS_PER_BUCKET = 4;
@@ -35,10 +36,22 @@ final class KeySums {
         }
     }
 
+    /** The buckets with one number of prefix bits, by prefix. */
+    private static final class Level {
+        final int[] sums;
+        /** They may still have the bits of removed keys. */
+        final int[] filters;
+
+        Level(int bucketCount) {
+            sums = new int[bucketCount];
+            filters = new int[bucketCount];
+        }
+    }
+
     private int prefixBits = MIN_PREFIX_BITS;
-    private int[] sums;
-    /** The sums of the halves of the first splitCount buckets. */
-    private int[] splitSums = new int[0];
+    private Level level;
+    /** The halves of the first splitCount buckets. */
+    private Level splitLevel = new Level(0);
 
     private int splitCount;
     private Totals totals = Totals.EMPTY;
@@ -47,7 +60,7 @@ final class KeySums {
         while (isFull(expectedKeyCount)) {
             prefixBits++;
         }
-        sums = new int[1 << prefixBits];
+        level = new Level(1 << prefixBits);
     }
 
     Totals getTotals() {
@@ -56,13 +69,14 @@ final class KeySums {
 
     void addKey(Bytes key) {
         int checksum = IntegrityChecker.computeChecksum(key);
-        addToSum(key, checksum);
+        addToBucket(key, checksum);
         totals = totals.addRow(checksum);
     }
 
     void removeKey(Bytes key) {
         int checksum = IntegrityChecker.computeChecksum(key);
-        addToSum(key, -checksum);
+        Bucket bucket = findBucket(key);
+        selectLevel(bucket).sums[bucket.prefix()] -= checksum;
         totals = totals.removeRow(checksum);
     }
 
@@ -73,17 +87,29 @@ final class KeySums {
         return new Bucket(bitCount, firstWord >>> (Integer.SIZE - bitCount));
     }
 
-    /** Whether keys are exactly those of buckets. */
-    boolean matchesKeys(List<Bucket> buckets, List<Bytes> keys) {
+    /** False only if key is absent. */
+    boolean mayContainKey(Bytes key) {
+        Bucket bucket = findBucket(key);
+        int keyBits = computeFilterBits(IntegrityChecker.computeChecksum(key));
+        return (selectLevel(bucket).filters[bucket.prefix()] & keyBits) == keyBits;
+    }
+
+    /** Whether keys are exactly those of buckets. If so, their filters forget the removed keys. */
+    boolean confirmKeys(List<Bucket> buckets, List<Bytes> keys) {
         Map<Bucket, Integer> differences = new HashMap<>();
-        buckets.forEach(bucket -> differences.put(bucket, selectSums(bucket)[bucket.prefix()]));
+        buckets.forEach(bucket -> differences.put(bucket, selectLevel(bucket).sums[bucket.prefix()]));
         keys.forEach(key -> differences.merge(findBucket(key), -IntegrityChecker.computeChecksum(key), Integer::sum));
-        return differences.values().stream().allMatch(difference -> difference == 0);
+        if (differences.values().stream().anyMatch(difference -> difference != 0)) {
+            return false;
+        }
+        buckets.forEach(bucket -> selectLevel(bucket).filters[bucket.prefix()] = 0);
+        keys.forEach(key -> addToFilter(findBucket(key), IntegrityChecker.computeChecksum(key)));
+        return true;
     }
 
     /** The next buckets to split; none unless the buckets are full. */
     List<Bucket> listFullBuckets(int maxCount) {
-        int endPrefix = isFull(totals.rowCount()) ? Math.min(sums.length, splitCount + maxCount) : splitCount;
+        int endPrefix = isFull(totals.rowCount()) ? Math.min(level.sums.length, splitCount + maxCount) : splitCount;
         return IntStream.range(splitCount, endPrefix)
                 .mapToObj(prefix -> new Bucket(prefixBits, prefix))
                 .toList();
@@ -92,12 +118,12 @@ final class KeySums {
     /** @param keys those of the next bucketCount full buckets */
     void splitBuckets(int bucketCount, List<Bytes> keys) {
         if (splitCount == 0) {
-            splitSums = new int[2 * sums.length];
+            splitLevel = new Level(2 * level.sums.length);
         }
         splitCount += bucketCount;
-        keys.forEach(key -> addToSum(key, IntegrityChecker.computeChecksum(key)));
-        if (splitCount == sums.length) {
-            sums = splitSums;
+        keys.forEach(key -> addToBucket(key, IntegrityChecker.computeChecksum(key)));
+        if (splitCount == level.sums.length) {
+            level = splitLevel;
             splitCount = 0;
             prefixBits++;
         }
@@ -107,12 +133,22 @@ final class KeySums {
         return prefixBits < MAX_PREFIX_BITS && keyCount > (long) MAX_KEYS_PER_BUCKET << prefixBits;
     }
 
-    private void addToSum(Bytes key, int difference) {
+    private void addToBucket(Bytes key, int checksum) {
         Bucket bucket = findBucket(key);
-        selectSums(bucket)[bucket.prefix()] += difference;
+        selectLevel(bucket).sums[bucket.prefix()] += checksum;
+        addToFilter(bucket, checksum);
     }
 
-    private int[] selectSums(Bucket bucket) {
-        return bucket.prefixBits() == prefixBits ? sums : splitSums;
+    private void addToFilter(Bucket bucket, int checksum) {
+        selectLevel(bucket).filters[bucket.prefix()] |= computeFilterBits(checksum);
+    }
+
+    /** A shift uses the lowest five bits of its distance. */
+    private static int computeFilterBits(int checksum) {
+        return (1 << checksum) | (1 << (checksum >>> 5)) | (1 << (checksum >>> 10));
+    }
+
+    private Level selectLevel(Bucket bucket) {
+        return bucket.prefixBits() == prefixBits ? level : splitLevel;
     }
 }

@@ -77,15 +77,16 @@ public final class OutcomeTable {
 
     private Set<Bytes> selectPresentKeys(List<Bytes> keys) throws JournalException {
         Set<Bytes> presentKeys = new LinkedHashSet<>(keys);
+        presentKeys.removeIf(key -> !keySums.mayContainKey(key));
         presentKeys.retainAll(new HashSet<>(
-                readBuckets(keys.stream().map(keySums::findBucket).distinct().toList())));
+                readBuckets(presentKeys.stream().map(keySums::findBucket).distinct().toList())));
         return presentKeys;
     }
 
     private List<Bytes> readBuckets(List<KeySums.Bucket> buckets) throws JournalException {
         List<Bytes> keys = store.listOutcomeKeys(
                 buckets.stream().map(KeySums.Bucket::toRange).toList());
-        if (!keySums.matchesKeys(buckets, keys)) {
+        if (!keySums.confirmKeys(buckets, keys)) {
             throw recordDamage("the index of key_digest differs from the rows");
         }
         return keys;

@@ -129,8 +129,7 @@ public final class SqlRowStore implements RowStore {
 
     @Override
     public int removeRows(Table table, List<Bytes> keys) throws JournalException {
-        return runSql(
-                () -> statements.updateBatch("DELETE FROM " + table.sqlName + " WHERE key_digest = ?", keys, List::of));
+        return runSql(() -> statements.updateRowsIn("DELETE FROM " + table.sqlName + " WHERE key_digest", keys));
     }
 
     /** It copies the rows in short round trips, because a standby would end the session during a long REINDEX. */

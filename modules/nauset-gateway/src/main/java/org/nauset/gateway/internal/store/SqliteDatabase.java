@@ -16,23 +16,31 @@ import org.sqlite.SQLiteErrorCode;
 /** A journal in a local file. Every commit is synced. */
 public final class SqliteDatabase implements Database {
     private static final int CACHE_KIBIBYTES = 64 << 10;
-    /** A quarter of the default, which halves the p99 of a commit (journal/durable-gateway.md). */
-    private static final int CHECKPOINT_PAGE_COUNT = 250;
+    /**
+     * The log restarts only if a checkpoint ends between two commits. Under load the {@link SqliteCheckpointer} never achieves that,
+     * so at this size a commit copies the remaining pages (journal/gateway-journal-rate.md).
+     */
+    private static final int CHECKPOINT_PAGE_COUNT = 32_768;
 
     private final Path file;
     private final Connection connection;
     private @Nullable FileChannel jvmLockChannel;
     private @Nullable FileChannel lockChannel;
+    private @Nullable SqliteCheckpointer checkpointer;
 
     public SqliteDatabase(Path file) throws SQLException {
         this.file = file;
+        connection = openConnection(file);
+    }
+
+    private static Connection openConnection(Path file) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
         config.setJournalMode(SQLiteConfig.JournalMode.WAL);
         config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
         config.enableFullSync(true);
         config.setCacheSize(-CACHE_KIBIBYTES);
         config.setGetGeneratedKeys(false);
-        connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+        return config.createConnection("jdbc:sqlite:" + file.toUri());
     }
 
     @Override
@@ -67,6 +75,7 @@ public final class SqliteDatabase implements Database {
                 throw new OverlappingFileLockException();
             }
             statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_PAGE_COUNT);
+            checkpointer = new SqliteCheckpointer(openConnection(file));
             return true;
         } catch (OverlappingFileLockException exception) {
             throw new SQLException("another gateway is using " + file + "; a standby needs PostgreSQL", exception);
@@ -94,8 +103,11 @@ public final class SqliteDatabase implements Database {
     @Override
     public void close() throws SQLException {
         try (FileChannel unusedJvmLock = jvmLockChannel;
-                FileChannel unusedLock = lockChannel) {
-            connection.close();
+                FileChannel unusedLock = lockChannel;
+                Connection unusedConnection = connection) {
+            if (checkpointer != null) {
+                checkpointer.close();
+            }
         } catch (IOException exception) {
             throw new SQLException("cannot unlock " + file + ": " + exception, exception);
         }

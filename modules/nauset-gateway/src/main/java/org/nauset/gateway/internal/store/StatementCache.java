@@ -82,9 +82,19 @@ public final class StatementCache {
         List<T> results = new ArrayList<>();
         for (int start = 0; start < values.size(); start += MAX_LIST_LENGTH) {
             List<V> page = createPage(values, start, values.get(start));
-            results.addAll(queryRows(sql + " IN (?" + ",?".repeat(page.size() - 1) + ")", reader, page.toArray()));
+            results.addAll(queryRows(appendList(sql, page), reader, page.toArray()));
         }
         return results;
+    }
+
+    /** Appends "IN (values)" to sql, and returns the number of changed rows. */
+    <V> int updateRowsIn(String sql, List<V> values) throws SQLException {
+        int changedCount = 0;
+        for (int start = 0; start < values.size(); start += MAX_LIST_LENGTH) {
+            List<V> page = createPage(values, start, values.get(start));
+            changedCount += updateRows(appendList(sql, page), page.toArray());
+        }
+        return changedCount;
     }
 
     /** Reads any number of rows in bounded memory and short round trips, and returns that number. It needs a transaction. */
@@ -155,6 +165,10 @@ public final class StatementCache {
                             .toArray()));
         }
         return results;
+    }
+
+    private static String appendList(String sql, List<?> page) {
+        return sql + " IN (?" + ",?".repeat(page.size() - 1) + ")";
     }
 
     /** Its length is a power of two, which bounds the number of statements. */

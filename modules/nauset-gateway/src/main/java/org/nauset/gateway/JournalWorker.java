@@ -25,7 +25,7 @@ final class JournalWorker {
     /** Covers a commit that stalls for 1.6 s at 10,000 requests per second. */
     private static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 
-    private static final int MAX_STEP_REQUEST_COUNT = 1024;
+    private static final int MAX_STEP_REQUEST_COUNT = 2048;
 
     private final GatewayStateMachine machine;
     private final Supplier<@Nullable String> journalStallReader;

@@ -70,11 +70,12 @@ public final class CachedTable {
     /** Must precede each commit. */
     public void writeChanges() throws JournalException {
         List<StoredRow> changedRows = new ArrayList<>();
+        List<StoredRow> addedRows = new ArrayList<>();
         List<Bytes> removedKeys = new ArrayList<>();
         isStoredByChangedKey.forEach((key, isStored) -> {
             StoredRow row = rows.get(key);
             if (row != null) {
-                changedRows.add(row);
+                (isStored ? changedRows : addedRows).add(row);
             } else if (isStored) {
                 removedKeys.add(key);
             }
@@ -84,5 +85,6 @@ public final class CachedTable {
             throw checker.recordDamage(store, table, "a row is missing");
         }
         store.putRows(table, changedRows);
+        store.addRows(table, addedRows);
     }
 }

@@ -23,6 +23,8 @@ public interface Database extends AutoCloseable {
     /** Whether the database has found its own files damaged. */
     boolean isCorruption(SQLException exception);
 
+    boolean isDuplicateKey(SQLException exception);
+
     /**
      * Takes the journal's lock until the connection ends. Returns false while another instance holds it. A holder of release 0.3.0
      * or earlier is always replaced, because it cannot pay in protocol version 4.

@@ -55,7 +55,8 @@ public final class OutcomeTable {
     public void putRows(List<StoredRow> rows) throws JournalException {
         List<Bytes> keys = rows.stream().map(StoredRow::key).toList();
         Set<Bytes> presentKeys = selectPresentKeys(keys);
-        store.putRows(Table.OUTCOMES, rows);
+        store.putRows(Table.OUTCOMES, rows.stream().filter(row -> presentKeys.contains(row.key())).toList());
+        store.addRows(Table.OUTCOMES, rows.stream().filter(row -> !presentKeys.contains(row.key())).toList());
         keys.stream().filter(key -> !presentKeys.contains(key)).forEach(keySums::addKey);
         List<KeySums.Bucket> fullBuckets = keySums.listFullBuckets(rows.size());
         if (!fullBuckets.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.postgresql.util.PSQLState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +81,11 @@ public final class PostgresDatabase implements Database {
     @Override
     public boolean isCorruption(SQLException exception) {
         return String.valueOf(exception.getSQLState()).startsWith("XX");
+    }
+
+    @Override
+    public boolean isDuplicateKey(SQLException exception) {
+        return PSQLState.UNIQUE_VIOLATION.getState().equals(exception.getSQLState());
     }
 
     @Override

@@ -37,6 +37,11 @@ public interface RowStore {
     /** Adds each row, or replaces the one with its key. The keys are distinct. */
     void putRows(Table table, List<StoredRow> rows) throws JournalException;
 
+    /** Like {@link #putRows} for keys that should be absent, which is faster. A present one may count as damage. */
+    default void addRows(Table table, List<StoredRow> rows) throws JournalException {
+        putRows(table, rows);
+    }
+
     /** Returns the number of removed rows. */
     int removeRows(Table table, List<Bytes> keys) throws JournalException;
 

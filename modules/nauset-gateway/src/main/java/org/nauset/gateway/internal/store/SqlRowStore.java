@@ -128,6 +128,22 @@ public final class SqlRowStore implements RowStore {
     }
 
     @Override
+    public void addRows(Table table, List<StoredRow> rows) throws JournalException {
+        runSql(() -> {
+            try {
+                return insertRows(table, table.sqlName, "", rows);
+            } catch (SQLException exception) {
+                if (!database.isDuplicateKey(exception)) {
+                    throw exception;
+                }
+                // The row may be another instance's, and a failed transaction cannot check that.
+                database.getConnection().rollback();
+                throw checker.recordDamage(this, table, "a row exists that the totals do not include");
+            }
+        });
+    }
+
+    @Override
     public int removeRows(Table table, List<Bytes> keys) throws JournalException {
         return runSql(() -> statements.updateRowsIn("DELETE FROM " + table.sqlName + " WHERE key_digest", keys));
     }
@@ -227,11 +243,17 @@ public final class SqlRowStore implements RowStore {
     }
 
     private int writeRows(Table table, String name, Collection<StoredRow> rows) throws SQLException {
+        String conflictClause = """
+                ON CONFLICT (key_digest)
+                DO UPDATE SET %1$s = excluded.%1$s, content = excluded.content, checksum = excluded.checksum
+                """.formatted(table.sortColumn);
+        return insertRows(table, name, conflictClause, rows);
+    }
+
+    private int insertRows(Table table, String name, String conflictClause, Collection<StoredRow> rows) throws SQLException {
         return statements.updateBatch(
-                """
-                INSERT INTO %1$s (key_digest, %2$s, content, checksum) VALUES (?, ?, ?, ?) ON CONFLICT (key_digest)
-                DO UPDATE SET %2$s = excluded.%2$s, content = excluded.content, checksum = excluded.checksum
-                """.formatted(name, table.sortColumn),
+                "INSERT INTO %s (key_digest, %s, content, checksum) VALUES (?, ?, ?, ?) %s"
+                        .formatted(name, table.sortColumn, conflictClause),
                 rows,
                 row -> List.of(row.key(), row.sortValue(), row.content(), row.checksum()));
     }

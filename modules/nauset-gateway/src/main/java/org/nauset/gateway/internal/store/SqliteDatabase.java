@@ -54,6 +54,11 @@ public final class SqliteDatabase implements Database {
     }
 
     @Override
+    public boolean isDuplicateKey(SQLException exception) {
+        return exception.getErrorCode() == SQLiteErrorCode.SQLITE_CONSTRAINT.code;
+    }
+
+    @Override
     public String getDurabilityCondition() {
         return "TRUE";
     }

@@ -141,6 +141,35 @@ class SqlJournalTest {
         assertThatThrownBy(() -> retakeJournal(port)).hasMessageContaining("the journal is incomplete");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedRowThatReappearsIsDamageOnlyForTheCurrentGeneration(boolean isReplaced) throws Exception {
+            HeldJournal journal = fillJournal(port, outcomes, pendingRows);
+            databases.executeSql("a", "CREATE TABLE earlier_rows AS SELECT * FROM nauset_pending");
+            journal.removePendingRows(pendingRows.stream().map(PendingRow::getKeyDigest).toList());
+            journal.commitChanges(STATE);
+            databases.executeSql("a", "INSERT INTO nauset_pending SELECT * FROM earlier_rows; DROP TABLE earlier_rows");
+            if (isReplaced) {
+                databases.executeSql("a", "UPDATE nauset_gateway SET generation = 7");
+            }
+
+            journal.putPendingRows(pendingRows);
+            assertThatThrownBy(() -> journal.commitChanges(STATE))
+                    .hasMessageContaining(isReplaced ? "another instance has taken" : "the journal is damaged");
+            assertTruthful(retakeJournal(port), outcomes, pendingRows);
+    }
+
+    @Test
+    void newKeysRarelyNeedAQuery() throws Exception {
+        HeldJournal journal = fillJournal(port, createOutcomes(0, 1000), List.of());
+        faults.heartbeatCount.set(0);
+        for (OutcomeRow unknown : createOutcomes(1000, 2000)) {
+            assertThat(findOutcomes(journal, List.of(unknown))).isEmpty();
+        }
+        // A heartbeat precedes each round trip.
+        assertThat(faults.heartbeatCount.get()).isLessThan(100);
+    }
+
     @Test
     void onlyTheDocumentedStatementEndsTheRefusalOfUnknownKeys() throws Exception {
         JournalState refusing = new JournalState(50, 3, 40, null, new JournalState.UnknownEntries(7, 1024), null);

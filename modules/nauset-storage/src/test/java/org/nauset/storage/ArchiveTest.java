@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,6 +48,20 @@ class ArchiveTest extends StoreTestBase {
         fixture.restartStore();
         fixture.advanceTime(100);
         fixture.assertStored(1, 305);
+    }
+
+    /** Release 0.3.0 refuses a marker above version 3. */
+    @Test
+    void markerHasFormat4FromTheFirstBlockOfProtocolVersion4On() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 2);
+        assertThat(readMarkerVersion()).isEqualTo(2);
+
+        fixture.runRounds(3, 30);
+        assertThat(readMarkerVersion()).isEqualTo(4);
+        fixture.restartStore();
+        fixture.advanceTime(100);
+        assertThat(getArchiveStatus().problem()).isNull();
     }
 
     @Test
@@ -541,5 +556,11 @@ class ArchiveTest extends StoreTestBase {
     private void mountArchive(Path volume) throws IOException {
         Files.delete(archiveDisk.directory);
         Files.move(volume, archiveDisk.directory);
+    }
+
+    private int readMarkerVersion() throws IOException {
+        byte[] marker = Files.readAllBytes(archiveDisk.directory.resolve("000000000000.archive"));
+        // The record's type, length and checksum, and the magic number, precede it.
+        return ByteBuffer.wrap(marker).getInt(1 + 3 * Integer.BYTES);
     }
 }

@@ -32,7 +32,7 @@ public final class StoreFiles {
     /** The version of segments before that activation, so that a validator can return to release 0.3.0 until then. */
     public static final int COMPATIBLE_SEGMENT_VERSION = 3;
 
-    /** Versions 3 and 4 change only segments, and a block file has the same bytes at every validator. */
+    /** Versions 3 and 4 change only segments and the archive's marker, because a block file has the same bytes at every validator. */
     private static final int NON_SEGMENT_VERSION = 2;
 
     /** The size of the header record. */
@@ -175,7 +175,29 @@ public final class StoreFiles {
 
     /** The format version of a segment, or 0 if it is missing or its header is damaged or unreadable. */
     public int readSegmentVersion(long segment) throws IOException {
-        try (RecordFile file = openFile(FileKind.SEGMENT, segment)) {
+        return readFormatVersion(FileKind.SEGMENT, segment);
+    }
+
+    /**
+     * Makes release 0.3.0 refuse this directory, if it is an archive. That release would take a block of protocol version 4 for
+     * damage, and omit it when it rewrites the block's file.
+     */
+    public void upgradeArchiveMarker() throws IOException {
+        if (hasFile(FileKind.ARCHIVE_MARKER, 0) && readFormatVersion(FileKind.ARCHIVE_MARKER, 0) < FORMAT_VERSION) {
+            rewriteHeader(FileKind.ARCHIVE_MARKER, 0, FORMAT_VERSION);
+        }
+    }
+
+    /** Durably overwrites the header. It lies within one sector, so a crash leaves one of the two versions. */
+    public void rewriteHeader(FileKind kind, long number, int formatVersion) throws IOException {
+        try (DiskFile file = disk.openForWriting(formatPath(kind, number))) {
+            file.write(0, createBuilder(kind, number, formatVersion).getContent());
+            file.sync();
+        }
+    }
+
+    private int readFormatVersion(FileKind kind, long number) throws IOException {
+        try (RecordFile file = openFile(kind, number)) {
             StoredRecord header = findHeader(file);
             return header == null ? 0 : header.getBody().toByteBuffer().getInt(Integer.BYTES);
         } catch (DamageException missingFile) {

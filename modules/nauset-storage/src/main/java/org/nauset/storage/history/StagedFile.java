@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.Locations;
@@ -39,6 +40,7 @@ final class StagedFile implements Closeable {
     private final MemoryRun postings = new MemoryRun();
     private LongRanges heights = LongRanges.EMPTY;
     private boolean isAscending = true;
+    private boolean hasVersion4Block;
     private long sizeBytes;
     private long syncedBytes;
 
@@ -71,6 +73,7 @@ final class StagedFile implements Closeable {
         BlockRecords.verifyRecord(
                 new LogCursor(files), row, records.scanValidRecord(Locations.getOffset(row.location())));
         postings.addBlock(block);
+        hasVersion4Block |= block.checkpoint().header().format() != WireFormat.V1;
         isAscending &= row.height() > heights.getLast();
         heights = heights.unite(LongRanges.of(row.height()));
         rows.put(row.height(), row);
@@ -106,6 +109,9 @@ final class StagedFile implements Closeable {
 
     /** Gives the sealed file its final name. */
     void commitFile() throws IOException {
+        if (hasVersion4Block) {
+            files.upgradeArchiveMarker();
+        }
         files.commitTemporaryFile(temporaryName, FileKind.BLOCKS, number);
     }
 

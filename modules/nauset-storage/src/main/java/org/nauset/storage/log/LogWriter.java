@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.storage.file.FileKind;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
@@ -119,7 +120,7 @@ public final class LogWriter {
         tasks.submitBackground(() -> {
             if (formatVersion < StoreFiles.FORMAT_VERSION) {
                 for (long number : openSegments.tailMap(firstSegment).keySet()) {
-                    SegmentFormat.rewriteHeader(files, number, StoreFiles.FORMAT_VERSION);
+                    files.rewriteHeader(FileKind.SEGMENT, number, StoreFiles.FORMAT_VERSION);
                 }
                 formatVersion = StoreFiles.FORMAT_VERSION;
             }

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.nauset.protocol.version.ProtocolRules;
+import org.nauset.client.member.MemberClient;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.protocol.api.ApiMessages;
@@ -60,6 +62,23 @@ class ClusterWatcherTest {
             FakeCluster.waitUntil(() -> watcher.getVerifiedHeader() != null);
 
             assertThat(watcher.getVerifiedHeader()).isNotEqualTo(forged);
+        }
+    }
+
+    /** Validators refuse its status calls. A durable gateway needs protocol version 4 to answer for its known keys. */
+    @Test
+    void followsTheEpochWithARevokedKey() throws IOException {
+        try (FakeCluster upgraded = new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION)) {
+            Credentials credentials = upgraded.getGatewayCredentials(0);
+            new MemberClient(upgraded.getContext(), upgraded.getMemberCredentials(0))
+                    .revokeClient(credentials.getCaller().toIdentity(), FakeCluster.TIMEOUT);
+            try (ClusterWatcher watcher = new ClusterWatcher(upgraded.getContext(), credentials)) {
+                assertThat(watcher.confirmCommittee().join()).isFalse();
+                upgraded.activateSessionVersion();
+
+                FakeCluster.waitUntil(() -> upgraded.getContext().getCommittee().getRules().hasSessions());
+                assertThat(watcher.getVerifiedHeader()).isNull();
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
@@ -111,6 +112,17 @@ class UpgradeTest extends GatewayFixture {
             gateway.close();
         }
         assertOrderedOnce(3);
+    }
+
+    @Test
+    void keyThatWasRevokedBeforeTheActivationAnswersForItsJournal() throws Exception {
+        Receipt revocation = revokeKey(cluster.getGatewayCredentials(0));
+        cluster.activateSessionVersion();
+
+        DurableGateway gateway = openUpgradedGateway();
+        waitForPhase(gateway, Phase.ACTIVE);
+        assertThat(waitForOutcome(gateway.find("k1")).status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(waitForOutcome(gateway.find("k2"))).isEqualTo(new Outcome(Outcome.Status.REVOKED, revocation));
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
@@ -206,7 +207,12 @@ public final class FakeCluster implements AutoCloseable {
 
     /** Starts epoch 1 in the protocol version with sessions. Clients learn of it as they would from a real cluster. */
     public void activateSessionVersion() {
+        activateSessionVersion(genesis.parameters());
+    }
+
+    public void activateSessionVersion(ProtocolParameters parameters) {
         Proposal proposal = new ProposalBuilder(genesis.createCommittee(), 0)
+                .setParameters(parameters)
                 .setProtocolVersion(ProtocolRules.SESSION_VERSION)
                 .build();
         EpochProof proof = createEpochProof(proposal, validators.size());

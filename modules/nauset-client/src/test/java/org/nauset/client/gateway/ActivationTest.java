@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
@@ -68,6 +69,34 @@ final class ActivationTest {
         assertThat(later.status()).isEqualTo(Outcome.Status.FINAL);
         assertThat(later.receipt().leaf().attributes().getRequestDigest().getLength())
                 .isEqualTo(16);
+    }
+
+    @Test
+    void cancelsAnInstructionThatFitsOnlyTheEarlierFraming() {
+        ProtocolParameters base = cluster.getContext().getCommittee().parameters();
+        Gateway gateway = cluster.openGateway(0);
+        cluster.setMaxBlockEnvelopes(0);
+        Submission oversized = gateway.submit(Bytes.wrap(new byte[base.maxPayloadBytes()]));
+        waitForEnvelope(envelope -> true);
+        List<Submission> later = submitPayloads(gateway, 1, 2);
+
+        cluster.activateSessionVersion(new ProtocolParameters(
+                base.maxPayloadBytes(),
+                base.maxPayloadBytes() + ProtocolParameters.ENVELOPE_OVERHEAD_BYTES + Integer.BYTES,
+                base.maxUnitBytes(),
+                base.maxUnitEnvelopes(),
+                base.maxUnitInstructions(),
+                base.fixedVotes(),
+                base.priorityTierSize(),
+                base.gcDepth(),
+                base.sequenceWindow(),
+                base.snapshotInterval(),
+                base.maxGatewaysPerMember(),
+                base.maxReadersPerMember()));
+        cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
+
+        assertThat(waitForOutcome(oversized).status()).isEqualTo(Outcome.Status.CANCELLED);
+        assertAllFinal(later);
     }
 
     @Test

@@ -1,0 +1,77 @@
+package org.nauset.http.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.gateway.DurableGateway;
+import org.nauset.gateway.DurableStatus;
+import org.nauset.gateway.JournalSettings;
+import org.nauset.http.server.BearerToken;
+import org.nauset.http.server.HttpServer;
+import org.nauset.http.server.ServiceHandler;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.file.NetworkAddress;
+
+class InstructionResourceTest {
+    @Test
+    void keyThatIsRenumberedDuringItsRequestGetsTheSequenceOfItsReceipt(@TempDir Path directory) throws Exception {
+        try (FakeCluster cluster = new FakeCluster(4, 1);
+                DurableGateway gateway = DurableGateway.open(
+                        cluster.getContext(),
+                        cluster.getGatewayCredentials(0),
+                        GatewaySettings.DEFAULTS,
+                        JournalSettings.createForSqlite(directory.resolve("journal.sqlite")));
+                HttpServer server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 16);
+                HttpClient client = HttpClient.newHttpClient()) {
+            server.startServing(new ServiceHandler(new GatewayService(gateway), BearerToken.readOrCreate(directory)));
+            FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE);
+            CompletableFuture<Envelope> censored = new CompletableFuture<>();
+            cluster.getValidators().forEach(validator -> {
+                validator.setBehavior(Behavior.CENSOR);
+                validator.envelopeListener = envelope -> {
+                    if (envelope.getKind().usesGatewaySequence()) {
+                        censored.complete(envelope);
+                    }
+                };
+            });
+
+            CompletableFuture<HttpResponse<String>> response = client.sendAsync(
+                    HttpRequest.newBuilder(URI.create(server.getUrl() + "/v1/instructions/k0?wait_seconds=60"))
+                            .header("Authorization", "Bearer " + Files.readString(directory.resolve("token")).strip())
+                            .PUT(HttpRequest.BodyPublishers.ofString("pay 1"))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+            cluster.orderEnvelope(copyForAnotherKey(censored.get(FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS)));
+            cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.HONEST));
+
+            assertThat(censored.join().getFirstSequence()).isZero();
+            assertThat(response.join().body()).contains("\"status\":\"final\",\"sequence\":1,");
+        }
+    }
+
+    /** What a copy of the gateway's process would sign under the same number. */
+    private static Envelope copyForAnotherKey(Envelope envelope) {
+        byte[] requestDigest = envelope.getAttributes(0).getRequestDigest().toByteArray();
+        requestDigest[10] ^= 1;
+        return Envelope.createUnsigned(
+                envelope.getHeader(),
+                envelope.getFirstSequence(),
+                envelope.getPayloads(),
+                List.of(Attributes.NONE.withRequestDigest(Bytes.wrap(requestDigest))));
+    }
+}

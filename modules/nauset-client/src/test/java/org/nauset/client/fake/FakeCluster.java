@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -88,6 +89,11 @@ public final class FakeCluster implements AutoCloseable {
 
     public FakeCluster(int validatorCount, int gatewayCount, List<Integer> preferredValidators, int protocolVersion)
             throws IOException {
+        this(validatorCount, gatewayCount, preferredValidators, protocolVersion, UnaryOperator.identity());
+    }
+
+    public FakeCluster(int validatorCount, int gatewayCount, List<Integer> preferredValidators, int protocolVersion,
+            UnaryOperator<ProtocolParameters> parameterFilter) throws IOException {
         dealt = DealtCluster.dealLocalCluster(validatorCount, gatewayCount, new Random(1));
         byte[] scalar = new byte[BlsKeys.SCALAR_SIZE_BYTES];
         Arrays.fill(scalar, (byte) 7);
@@ -98,7 +104,7 @@ public final class FakeCluster implements AutoCloseable {
                 protocolVersion,
                 0,
                 true,
-                base.parameters(),
+                parameterFilter.apply(base.parameters()),
                 base.members(),
                 base.beaconPublicKey(),
                 Bytes.wrap(checkpointKey.getPublicKey()),
@@ -207,12 +213,7 @@ public final class FakeCluster implements AutoCloseable {
 
     /** Starts epoch 1 in the protocol version with sessions. Clients learn of it as they would from a real cluster. */
     public void activateSessionVersion() {
-        activateSessionVersion(genesis.parameters());
-    }
-
-    public void activateSessionVersion(ProtocolParameters parameters) {
         Proposal proposal = new ProposalBuilder(genesis.createCommittee(), 0)
-                .setParameters(parameters)
                 .setProtocolVersion(ProtocolRules.SESSION_VERSION)
                 .build();
         EpochProof proof = createEpochProof(proposal, validators.size());

@@ -8,6 +8,7 @@ import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -797,6 +798,12 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     public void sendHeaders(Metadata responseHeaders) {
                         EpochMetadata.writeEpoch(responseHeaders, epochProofs.size());
                         super.sendHeaders(responseHeaders);
+                    }
+
+                    @Override
+                    public void close(Status status, Metadata trailers) {
+                        EpochMetadata.writeEpoch(trailers, epochProofs.size());
+                        super.close(status, trailers);
                     }
                 };
                 return Contexts.interceptCall(

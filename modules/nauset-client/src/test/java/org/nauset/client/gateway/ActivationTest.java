@@ -34,7 +34,7 @@ import org.nauset.protocol.version.ProtocolRules;
 /** Clients across the activation of protocol version 4. */
 final class ActivationTest {
     @AutoClose
-    private final FakeCluster cluster = new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION);
+    private final FakeCluster cluster = new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION, ActivationTest::maximizePayloadLimit);
 
     private final List<Envelope> sentEnvelopes = new CopyOnWriteArrayList<>();
 
@@ -73,26 +73,14 @@ final class ActivationTest {
 
     @Test
     void cancelsAnInstructionThatFitsOnlyTheEarlierFraming() {
-        ProtocolParameters base = cluster.getContext().getCommittee().parameters();
         Gateway gateway = cluster.openGateway(0);
         cluster.setMaxBlockEnvelopes(0);
-        Submission oversized = gateway.submit(Bytes.wrap(new byte[base.maxPayloadBytes()]));
+        Submission oversized = gateway.submit(Bytes.wrap(
+                new byte[cluster.getContext().getCommittee().parameters().maxPayloadBytes()]));
         waitForEnvelope(envelope -> true);
         List<Submission> later = submitPayloads(gateway, 1, 2);
 
-        cluster.activateSessionVersion(new ProtocolParameters(
-                base.maxPayloadBytes(),
-                base.maxPayloadBytes() + ProtocolParameters.ENVELOPE_OVERHEAD_BYTES + Integer.BYTES,
-                base.maxUnitBytes(),
-                base.maxUnitEnvelopes(),
-                base.maxUnitInstructions(),
-                base.fixedVotes(),
-                base.priorityTierSize(),
-                base.gcDepth(),
-                base.sequenceWindow(),
-                base.snapshotInterval(),
-                base.maxGatewaysPerMember(),
-                base.maxReadersPerMember()));
+        cluster.activateSessionVersion();
         cluster.setMaxBlockEnvelopes(Integer.MAX_VALUE);
 
         assertThat(waitForOutcome(oversized).status()).isEqualTo(Outcome.Status.CANCELLED);
@@ -150,6 +138,22 @@ final class ActivationTest {
 
         assertThat(receipt.leaf().format()).isEqualTo(WireFormat.V4);
         assertThat(receipt.leaf().kind()).isEqualTo(EntryKind.ENROLMENT);
+    }
+
+    private static ProtocolParameters maximizePayloadLimit(ProtocolParameters base) {
+        return new ProtocolParameters(
+                base.maxEnvelopeBytes() - ProtocolParameters.ENVELOPE_OVERHEAD_BYTES - Integer.BYTES,
+                base.maxEnvelopeBytes(),
+                base.maxUnitBytes(),
+                base.maxUnitEnvelopes(),
+                base.maxUnitInstructions(),
+                base.fixedVotes(),
+                base.priorityTierSize(),
+                base.gcDepth(),
+                base.sequenceWindow(),
+                base.snapshotInterval(),
+                base.maxGatewaysPerMember(),
+                base.maxReadersPerMember());
     }
 
     private void waitForEnvelope(Predicate<Envelope> filter) {

@@ -161,7 +161,10 @@ class SqlJournalTest {
 
     @Test
     void newKeysRarelyNeedAQuery() throws Exception {
-        HeldJournal journal = fillJournal(port, createOutcomes(0, 1000), List.of());
+        HeldJournal journal = fillJournal(port, List.of(), List.of());
+        for (int start = 0; start < 1000; start += 10) {
+            journal.putOutcomes(createOutcomes(start, start + 10));
+        }
         faults.heartbeatCount.set(0);
         for (OutcomeRow unknown : createOutcomes(1000, 2000)) {
             assertThat(findOutcomes(journal, List.of(unknown))).isEmpty();

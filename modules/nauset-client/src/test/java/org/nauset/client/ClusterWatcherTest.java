@@ -12,10 +12,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.nauset.protocol.version.ProtocolRules;
-import org.nauset.client.member.MemberClient;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.member.MemberClient;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockHeader;
@@ -23,6 +22,7 @@ import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.version.ProtocolRules;
 
 class ClusterWatcherTest {
     @AutoClose
@@ -76,7 +76,8 @@ class ClusterWatcherTest {
                 assertThat(watcher.confirmCommittee().join()).isFalse();
                 upgraded.activateSessionVersion();
 
-                FakeCluster.waitUntil(() -> upgraded.getContext().getCommittee().getRules().hasSessions());
+                FakeCluster.waitUntil(
+                        () -> upgraded.getContext().getCommittee().getRules().hasSessions());
                 assertThat(watcher.getVerifiedHeader()).isNull();
             }
         }

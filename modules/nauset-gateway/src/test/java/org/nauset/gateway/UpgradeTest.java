@@ -15,13 +15,13 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nauset.protocol.block.Receipt;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.store.TestDatabases;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.version.ProtocolRules;
 

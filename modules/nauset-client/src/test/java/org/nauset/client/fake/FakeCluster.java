@@ -17,10 +17,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
@@ -55,6 +54,7 @@ import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.version.ProtocolRules;
 
@@ -92,8 +92,13 @@ public final class FakeCluster implements AutoCloseable {
         this(validatorCount, gatewayCount, preferredValidators, protocolVersion, UnaryOperator.identity());
     }
 
-    public FakeCluster(int validatorCount, int gatewayCount, List<Integer> preferredValidators, int protocolVersion,
-            UnaryOperator<ProtocolParameters> parameterFilter) throws IOException {
+    public FakeCluster(
+            int validatorCount,
+            int gatewayCount,
+            List<Integer> preferredValidators,
+            int protocolVersion,
+            UnaryOperator<ProtocolParameters> parameterFilter)
+            throws IOException {
         dealt = DealtCluster.dealLocalCluster(validatorCount, gatewayCount, new Random(1));
         byte[] scalar = new byte[BlsKeys.SCALAR_SIZE_BYTES];
         Arrays.fill(scalar, (byte) 7);

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
@@ -29,12 +28,14 @@ import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.version.ProtocolRules;
 
 /** Clients across the activation of protocol version 4. */
 final class ActivationTest {
     @AutoClose
-    private final FakeCluster cluster = new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION, ActivationTest::maximizePayloadLimit);
+    private final FakeCluster cluster =
+            new FakeCluster(4, 1, List.of(), ProtocolRules.TAG_VERSION, ActivationTest::maximizePayloadLimit);
 
     private final List<Envelope> sentEnvelopes = new CopyOnWriteArrayList<>();
 

@@ -52,7 +52,11 @@ class InstructionResourceTest {
 
             CompletableFuture<HttpResponse<String>> response = client.sendAsync(
                     HttpRequest.newBuilder(URI.create(server.getUrl() + "/v1/instructions/k0?wait_seconds=60"))
-                            .header("Authorization", "Bearer " + Files.readString(directory.resolve("token")).strip())
+                            .header(
+                                    "Authorization",
+                                    "Bearer "
+                                            + Files.readString(directory.resolve("token"))
+                                                    .strip())
                             .PUT(HttpRequest.BodyPublishers.ofString("pay 1"))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());

@@ -113,8 +113,11 @@ final class DurableFaults {
                 switchSite(createEmptySite());
             }
             case PRUNING -> {
-                checker.recordCause(Cause.PRUNING);
-                access.pruneReceipts();
+                // Only a quorum can show that receipts are pruned, and with hostile links fewer validators may answer.
+                if (!access.hasHostileLinks) {
+                    checker.recordCause(Cause.PRUNING);
+                    access.pruneReceipts();
+                }
             }
             case REVOCATION -> access.submitRevocation();
         }

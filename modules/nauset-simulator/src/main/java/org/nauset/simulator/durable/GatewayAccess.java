@@ -26,6 +26,8 @@ final class GatewayAccess {
     final LedgerChecker ledger;
     final List<ClientApi> validators;
     final SimulatedPorts ports;
+    /** If so, f validators ignore the gateway, in addition to the fault budget. */
+    final boolean hasHostileLinks;
 
     private final SimulatedCluster cluster;
     private final SigningContext signingContext;
@@ -48,7 +50,7 @@ final class GatewayAccess {
         signingContext = cluster.getKeys().clusterContext().getSigningContext();
         model = ledger.registerClient(identity);
         retainedOrdinals = new long[validators.size()];
-        // Hostile links are in addition to the fault budget, but only a quorum can show which receipts are pruned.
+        hasHostileLinks = context.random().drawBoolean(0.25);
         ports = new SimulatedPorts(
                 context,
                 cluster.getKeys(),
@@ -56,7 +58,7 @@ final class GatewayAccess {
                 validators,
                 identity,
                 this::signEnvelope,
-                /* hostileLinkProbability= */ 0);
+                /* hostileLinkProbability= */ hasHostileLinks ? 1 : 0);
         model.setReceiptListener(receipt -> {
             nextOrdinal = receipt.leaf().ordinal() + 1;
             receiptListener.accept(receipt);

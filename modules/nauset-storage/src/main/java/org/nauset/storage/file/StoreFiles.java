@@ -181,18 +181,14 @@ public final class StoreFiles {
     /**
      * Makes release 0.3.0 refuse this directory, if it is an archive. That release would take a block of protocol version 4 for
      * damage, and omit it when it rewrites the block's file.
+     *
+     * @param lockedNumber that of a block file whose lock the caller holds, so that concurrent callers use different temporary files
      */
-    public void upgradeArchiveMarker() throws IOException {
+    public void upgradeArchiveMarker(long lockedNumber) throws IOException {
         if (hasFile(FileKind.ARCHIVE_MARKER, 0) && readFormatVersion(FileKind.ARCHIVE_MARKER, 0) < FORMAT_VERSION) {
-            rewriteHeader(FileKind.ARCHIVE_MARKER, 0, FORMAT_VERSION);
-        }
-    }
-
-    /** Durably overwrites the header. It lies within one sector, so a crash leaves one of the two versions. */
-    public void rewriteHeader(FileKind kind, long number, int formatVersion) throws IOException {
-        try (DiskFile file = disk.openForWriting(formatPath(kind, number))) {
-            file.write(0, createBuilder(kind, number, formatVersion).getContent());
-            file.sync();
+            publishFile(
+                    createBuilder(FileKind.ARCHIVE_MARKER, 0, FORMAT_VERSION),
+                    formatTemporaryName(FileKind.ARCHIVE_MARKER, lockedNumber));
         }
     }
 
@@ -223,7 +219,10 @@ public final class StoreFiles {
 
     /** Creates or replaces a file atomically and durably, and returns its size. */
     public long publishFile(FileBuilder builder) throws IOException {
-        String temporaryName = formatTemporaryName(builder.getKind(), builder.getNumber());
+        return publishFile(builder, formatTemporaryName(builder.getKind(), builder.getNumber()));
+    }
+
+    private long publishFile(FileBuilder builder, String temporaryName) throws IOException {
         try (DiskFile file = disk.openForWriting(temporaryName)) {
             file.truncate(0);
             file.write(0, builder.getContent());

@@ -110,7 +110,7 @@ final class StagedFile implements Closeable {
     /** Gives the sealed file its final name. */
     void commitFile() throws IOException {
         if (hasVersion4Block) {
-            files.upgradeArchiveMarker();
+            files.upgradeArchiveMarker(number);
         }
         files.commitTemporaryFile(temporaryName, FileKind.BLOCKS, number);
     }

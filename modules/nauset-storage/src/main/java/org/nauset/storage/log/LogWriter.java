@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.storage.file.FileKind;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordType;
@@ -120,7 +119,7 @@ public final class LogWriter {
         tasks.submitBackground(() -> {
             if (formatVersion < StoreFiles.FORMAT_VERSION) {
                 for (long number : openSegments.tailMap(firstSegment).keySet()) {
-                    files.rewriteHeader(FileKind.SEGMENT, number, StoreFiles.FORMAT_VERSION);
+                    SegmentFormat.rewriteHeader(files, number, StoreFiles.FORMAT_VERSION);
                 }
                 formatVersion = StoreFiles.FORMAT_VERSION;
             }

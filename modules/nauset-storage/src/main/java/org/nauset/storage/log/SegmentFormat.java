@@ -35,6 +35,16 @@ public final class SegmentFormat {
         files.publishFile(builder);
     }
 
+    /** Durably overwrites the header. It lies within one sector, so a crash leaves one of the two versions. */
+    static void rewriteHeader(StoreFiles files, long number, int formatVersion) throws IOException {
+        try (DiskFile file = openForWriting(files, number)) {
+            file.write(
+                    0,
+                    files.createBuilder(FileKind.SEGMENT, number, formatVersion).getContent());
+            file.sync();
+        }
+    }
+
     public static DiskFile openForWriting(StoreFiles files, long number) throws IOException {
         return files.getDisk().openForWriting(files.formatPath(FileKind.SEGMENT, number));
     }

@@ -106,7 +106,9 @@ public final class QuorumQuery<R, T> {
         pauseDetector = new PauseDetector(clockMillis);
         errors = new ErrorTally(() -> committee, clockMillis);
         validatorIndexes.forEach(index -> validators.put(index, new ValidatorState(index)));
-        selectedCount = schedule.hedgeDelayMillis() == 0 ? validators.size() : Math.min(rule.minReplyCount(), validators.size());
+        selectedCount = schedule.hedgeDelayMillis() == 0
+                ? validators.size()
+                : Math.min(rule.minReplyCount(), validators.size());
         hedgeMillis = clockMillis.getAsLong() + schedule.hedgeDelayMillis();
     }
 
@@ -173,7 +175,8 @@ public final class QuorumQuery<R, T> {
     public void limitPollDelay(int validatorIndex, long maxDelayMillis) {
         ValidatorState validator = validators.get(validatorIndex);
         if (validator != null && validator.failureCount == 0) {
-            validator.nextRequestMillis = Math.min(validator.nextRequestMillis, clockMillis.getAsLong() + maxDelayMillis);
+            validator.nextRequestMillis =
+                    Math.min(validator.nextRequestMillis, clockMillis.getAsLong() + maxDelayMillis);
         }
     }
 

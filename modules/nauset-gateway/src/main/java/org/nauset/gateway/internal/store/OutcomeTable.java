@@ -55,8 +55,12 @@ public final class OutcomeTable {
     public void putRows(List<StoredRow> rows) throws JournalException {
         List<Bytes> keys = rows.stream().map(StoredRow::key).toList();
         Set<Bytes> presentKeys = selectPresentKeys(keys);
-        store.putRows(Table.OUTCOMES, rows.stream().filter(row -> presentKeys.contains(row.key())).toList());
-        store.addRows(Table.OUTCOMES, rows.stream().filter(row -> !presentKeys.contains(row.key())).toList());
+        store.putRows(
+                Table.OUTCOMES,
+                rows.stream().filter(row -> presentKeys.contains(row.key())).toList());
+        store.addRows(
+                Table.OUTCOMES,
+                rows.stream().filter(row -> !presentKeys.contains(row.key())).toList());
         keys.stream().filter(key -> !presentKeys.contains(key)).forEach(keySums::addKey);
         List<KeySums.Bucket> fullBuckets = keySums.listFullBuckets(rows.size());
         if (!fullBuckets.isEmpty()) {
@@ -79,8 +83,8 @@ public final class OutcomeTable {
     private Set<Bytes> selectPresentKeys(List<Bytes> keys) throws JournalException {
         Set<Bytes> presentKeys = new LinkedHashSet<>(keys);
         presentKeys.removeIf(key -> !keySums.mayContainKey(key));
-        presentKeys.retainAll(new HashSet<>(
-                readBuckets(presentKeys.stream().map(keySums::findBucket).distinct().toList())));
+        presentKeys.retainAll(new HashSet<>(readBuckets(
+                presentKeys.stream().map(keySums::findBucket).distinct().toList())));
         return presentKeys;
     }
 

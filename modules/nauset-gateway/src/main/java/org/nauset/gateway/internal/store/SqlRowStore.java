@@ -250,7 +250,8 @@ public final class SqlRowStore implements RowStore {
         return insertRows(table, name, conflictClause, rows);
     }
 
-    private int insertRows(Table table, String name, String conflictClause, Collection<StoredRow> rows) throws SQLException {
+    private int insertRows(Table table, String name, String conflictClause, Collection<StoredRow> rows)
+            throws SQLException {
         return statements.updateBatch(
                 "INSERT INTO %s (key_digest, %s, content, checksum) VALUES (?, ?, ?, ?) %s"
                         .formatted(name, table.sortColumn, conflictClause),

@@ -144,19 +144,20 @@ class SqlJournalTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void removedRowThatReappearsIsDamageOnlyForTheCurrentGeneration(boolean isReplaced) throws Exception {
-            HeldJournal journal = fillJournal(port, outcomes, pendingRows);
-            databases.executeSql("a", "CREATE TABLE earlier_rows AS SELECT * FROM nauset_pending");
-            journal.removePendingRows(pendingRows.stream().map(PendingRow::getKeyDigest).toList());
-            journal.commitChanges(STATE);
-            databases.executeSql("a", "INSERT INTO nauset_pending SELECT * FROM earlier_rows; DROP TABLE earlier_rows");
-            if (isReplaced) {
-                databases.executeSql("a", "UPDATE nauset_gateway SET generation = 7");
-            }
+        HeldJournal journal = fillJournal(port, outcomes, pendingRows);
+        databases.executeSql("a", "CREATE TABLE earlier_rows AS SELECT * FROM nauset_pending");
+        journal.removePendingRows(
+                pendingRows.stream().map(PendingRow::getKeyDigest).toList());
+        journal.commitChanges(STATE);
+        databases.executeSql("a", "INSERT INTO nauset_pending SELECT * FROM earlier_rows; DROP TABLE earlier_rows");
+        if (isReplaced) {
+            databases.executeSql("a", "UPDATE nauset_gateway SET generation = 7");
+        }
 
-            journal.putPendingRows(pendingRows);
-            assertThatThrownBy(() -> journal.commitChanges(STATE))
-                    .hasMessageContaining(isReplaced ? "another instance has taken" : "the journal is damaged");
-            assertTruthful(retakeJournal(port), outcomes, pendingRows);
+        journal.putPendingRows(pendingRows);
+        assertThatThrownBy(() -> journal.commitChanges(STATE))
+                .hasMessageContaining(isReplaced ? "another instance has taken" : "the journal is damaged");
+        assertTruthful(retakeJournal(port), outcomes, pendingRows);
     }
 
     @Test

@@ -14,6 +14,7 @@
     <module>modules/nauset-protocol</module>
     <module>modules/nauset-client</module>
     <module>modules/nauset-gateway</module>
+    <module>modules/nauset-kafka</module>
     <module>modules/nauset-consensus</module>
     <module>modules/nauset-storage</module>
     <module>modules/nauset-metrics</module>

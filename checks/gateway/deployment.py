@@ -49,10 +49,15 @@ class Server:
 
 
 def send_request(
-    gateway: Server, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+    gateway: Server,
+    method: str,
+    path: str,
+    body: bytes | None = None,
+    headers: dict[str, str] | None = None,
+    timeout_seconds: float = 1,
 ) -> tuple[int, str]:
     """Returns the status code, or 0 without a response, and the body."""
-    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=1)) as connection:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=timeout_seconds)) as connection:
         try:
             connection.request(method, path, body, headers or {})
             response = connection.getresponse()

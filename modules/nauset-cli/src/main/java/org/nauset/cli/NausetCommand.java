@@ -15,6 +15,7 @@ import org.nauset.cli.demo.DemoCommand;
 import org.nauset.cli.enrolment.ClientCommand;
 import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.gateway.GatewayCommand;
+import org.nauset.cli.inbox.InboxCommand;
 import org.nauset.cli.reader.ReaderCommand;
 import org.nauset.cli.reconfigure.ReconfigureCommand;
 import org.nauset.cli.validator.ValidatorCommand;
@@ -43,6 +44,7 @@ public final class NausetCommand {
             ReconfigureCommand.class,
             SubmitCommand.class,
             TailCommand.class,
+            InboxCommand.class,
             ExportCommand.class,
             StatusCommand.class,
             AuditCommand.class,

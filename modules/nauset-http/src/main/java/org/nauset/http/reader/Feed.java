@@ -132,7 +132,7 @@ final class Feed implements AutoCloseable {
         return new HttpRefusalException(
                 isPruned ? HttpStatus.GONE_410 : HttpStatus.SERVICE_UNAVAILABLE_503,
                 "cannot read " + kind.getCursorName() + "=" + cursor + ": "
-                        + (cause == null ? "no validator has answered yet" : cause.getMessage()));
+                        + (cause == null ? "the stream has not reached it yet" : cause.getMessage()));
     }
 
     private void readStream(LongFunction<LineStream> opener, long fromCursor) {
@@ -171,11 +171,12 @@ final class Feed implements AutoCloseable {
         boolean wasCurrent = isCurrent;
         window.appendLines(lines, stream.getWatermark().toEpochMilli());
         lastError = stream.getLastError();
-        isCurrent = lines.isEmpty() && lastError == null;
+        long missingCount = stream.getStatistics().certifiedPosition() - window.getEndCursor();
+        isCurrent = lines.isEmpty() && lastError == null && missingCount <= 0;
         if (isCurrent || !lines.isEmpty()) {
             progressNanos = System.nanoTime();
             conclusiveError = null;
-            isNearEnd = stream.getStatistics().certifiedPosition() - window.getEndCursor() <= MAX_SKIPPED_LINE_COUNT;
+            isNearEnd = missingCount <= MAX_SKIPPED_LINE_COUNT;
         }
         if (firstUndecidedNanos == null && lines.stream().anyMatch(EncodedLine::isUndecided)) {
             firstUndecidedNanos = System.nanoTime();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClusterWatcher;
 import org.nauset.client.Credentials;
+import org.nauset.client.inbox.InboxReader;
 import org.nauset.client.line.EntryLineStream;
 import org.nauset.client.line.LineStream;
 import org.nauset.client.line.StreamKind;
@@ -36,6 +37,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
 
     private final FeedLimits limits;
     private final ClusterWatcher watcher;
+    private final KeyBlockCounter keyBlocks = new KeyBlockCounter();
     private final List<FeedPool> pools = new ArrayList<>();
     private final Map<String, PageResource> resourcesByPath = new LinkedHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -60,7 +62,12 @@ public final class ReaderService implements HttpService, AutoCloseable {
                 StreamKind.ENTRIES,
                 position -> new EntryLineStream(EntryReader.open(context, credentials, position)),
                 maxResponseBytes);
-        // INBOX
+        if (keyring != null) {
+            addResource(
+                    StreamKind.INBOX,
+                    ordinal -> keyBlocks.createCountedStream(InboxReader.open(context, credentials, keyring, ordinal)),
+                    maxResponseBytes);
+        }
         watcher = new ClusterWatcher(context, credentials);
         maintenance = timer.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -113,6 +120,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
     @Override
     public void registerMetrics(MetricRegistry registry) {
         resourcesByPath.values().forEach(resource -> resource.registerMetrics(registry));
+        keyBlocks.registerMetrics(registry);
         registry.addGauge(
                 "reader_ready",
                 "1 while verified checkpoints advance.",

@@ -26,8 +26,19 @@ import org.nauset.http.server.BearerToken;
 import org.nauset.http.server.HttpServer;
 import org.nauset.http.server.ServiceHandler;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.sealing.KeyDirectory;
+import org.nauset.protocol.sealing.Keyring;
+import org.nauset.protocol.sealing.PayloadSealer;
+import org.nauset.protocol.sealing.SealedPayload;
 
 class ReaderServiceTest {
     private static final int ENTRY_COUNT = 12;
@@ -42,6 +53,7 @@ class ReaderServiceTest {
     private ReaderService service;
     private HttpServer server;
     private String token;
+    private Keyring keyring;
 
     @BeforeEach
     void startCluster() throws IOException {
@@ -87,6 +99,52 @@ class ReaderServiceTest {
         assertThat(sendRequest("/metrics", null).body())
                 .contains("nauset_reader_served_entries_total{stream=\"entries\"} 12.0")
                 .contains("nauset_reader_opened_streams_total{stream=\"entries\"} 1.0");
+    }
+
+    @Test
+    void inboxStopsAtAMissingKeyAndContinuesOnceItIsInstalled(@TempDir Path keyDirectory) throws Exception {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        Keyring sourceKeyring = Keyring.openOrCreate(keyDirectory.resolve("source"));
+        KeyPublication publication = new KeyPublication(0, sourceKeyring.createKey(), false);
+        SigningContext signingContext = cluster.getContext().getSigningContext();
+        cluster.orderEnvelope(Envelope.signKeyPublication(
+                signingContext, cluster.getMemberCredentials(0).getKey(), 0, publication));
+        Digest gatewayId = cluster.getGatewayCredentials(0).getClientId();
+        SealedPayload sealed = new PayloadSealer(signingContext.clusterId(), gatewayId, 0)
+                .sealPayload(
+                        KeyDirectory.EMPTY.withPublications(List.of(publication)),
+                        List.of(0),
+                        FakeCluster.createPayload(7));
+        Attributes addressed = Attributes.NONE.withRecipients(List.of(0));
+        cluster.orderEnvelope(Envelope.createUnsigned(
+                new EnvelopeHeader(WireFormat.V4, EntryKind.INSTRUCTION, false, gatewayId),
+                ENTRY_COUNT,
+                List.of(FakeCluster.createPayload(6), sealed.payload(), FakeCluster.createPayload(8)),
+                List.of(addressed, sealed.attributes(), addressed)));
+        keyring = Keyring.openOrCreate(keyDirectory.resolve("reader"));
+        startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
+
+        JsonNode undecided = readJson("/v1/inbox?from_ordinal=0", 200);
+        assertThat(undecided.findValuesAsText("status")).containsExactly("valid", "key_unavailable");
+        assertThat(undecided.at("/entries/1/payload_base64").isNull()).isTrue();
+        assertThat(undecided.get("next_ordinal").asInt()).isEqualTo(1);
+        assertThat(undecided.get("watermark")).isEqualTo(undecided.at("/entries/1/timestamp"));
+        assertMatchesSchema(undecided, "InboxPage");
+        assertMatchesSchema(undecided.at("/entries/1"), "InboxEntry");
+
+        Files.createLink(
+                keyring.getKeyFile(publication.publicKey()), sourceKeyring.getKeyFile(publication.publicKey()));
+        JsonNode decided = readJson("/v1/inbox?from_ordinal=1&wait_seconds=60", 200);
+
+        assertThat(decided.findValuesAsText("status")).containsExactly("valid", "valid");
+        assertThat(Bytes.wrap(decided.at("/entries/0/payload_base64").binaryValue()))
+                .isEqualTo(FakeCluster.createPayload(7));
+        long timestamp = decided.at("/entries/0/timestamp").asLong();
+        FakeCluster.waitUntil(
+                () -> readJson("/v1/inbox?from_ordinal=3", 200).get("watermark").asLong() > timestamp);
+        assertThat(sendRequest("/metrics", null).body())
+                .contains("nauset_reader_key_unavailable_pages_total 1.0")
+                .contains("nauset_reader_checked_key_blocks_total{sender=\"0\"}");
     }
 
     @Test
@@ -158,8 +216,8 @@ class ReaderServiceTest {
     }
 
     private void startService(FeedLimits limits, int maxResponseBytes) throws Exception {
-        service =
-                new ReaderService(cluster.getContext(), cluster.getReaderCredentials(), null, limits, maxResponseBytes);
+        service = new ReaderService(
+                cluster.getContext(), cluster.getReaderCredentials(), keyring, limits, maxResponseBytes);
         server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 100);
         server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
         token = Files.readString(stateDirectory.resolve("token"));

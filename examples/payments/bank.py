@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""A bank that pays and answers through its HTTP gateway and reader. Each command may be killed and repeated."""
+
+import argparse
+import json
+import sqlite3
+import time
+from pathlib import Path
+
+import rulebook
+from services import Service
+
+ORDER_SCHEMA = """CREATE TABLE IF NOT EXISTS orders (reference text PRIMARY KEY, customer text NOT NULL, cents bigint NOT NULL,
+    payload blob NOT NULL, outcome text NOT NULL, position bigint)"""
+# An order is debited when it is saved. Only a receipt, an answer or a watermark gives it a status that refunds it.
+SELECT_STATEMENT = """
+    SELECT orders.reference, customer, coalesce(status, outcome),
+        CASE WHEN coalesce(status, outcome) IN ('pending', 'final', 'open', 'accepted') THEN -orders.cents ELSE 0 END
+    FROM orders LEFT JOIN payments USING (position)
+    UNION ALL
+    SELECT reference, account, status, CASE WHEN status = 'accepted' THEN cents ELSE 0 END FROM payments WHERE payee = ?
+    ORDER BY 1"""
+
+
+def get_now_millis() -> int:
+    return int(time.time() * 1000)
+
+
+class Bank:
+    def __init__(self, arguments: argparse.Namespace):
+        self.member_index = arguments.member
+        self.customer = arguments.customer
+        self.gateway = Service(arguments.gateway, arguments.dir / "gateway-state/token")
+        self.reader = Service(arguments.reader, arguments.dir / "reader-state/token")
+        self.database = sqlite3.connect(arguments.dir / "bank.sqlite")
+        with self.database:
+            for statement in [*rulebook.SCHEMA, ORDER_SCHEMA]:
+                self.database.execute(statement)
+
+    def save_order(self, reference: str, payee: int, account: str, cents: int, answer_seconds: int) -> None:
+        """The payload is saved before it is sent, so that every retry has the same bytes."""
+        message = {"kind": "payment", "payer": self.member_index, "payee": payee, "reference": reference, "account": account}
+        message |= {"cents": cents, "answer_by": get_now_millis() + answer_seconds * 1000}
+        if not rulebook.is_valid_message(message):
+            raise SystemExit(f"expected names that match {rulebook.NAME_PATTERN.pattern}, and no negative number")
+        with self.database:
+            self.database.execute(
+                "INSERT INTO orders VALUES (?, ?, ?, ?, 'pending', NULL) ON CONFLICT DO NOTHING",
+                (reference, self.customer, cents, json.dumps(message).encode()),
+            )
+
+    def submit_orders(self) -> None:
+        for reference, payload in self.database.execute("SELECT reference, payload FROM orders WHERE outcome = 'pending'").fetchall():
+            message = json.loads(payload)
+            outcome = self.gateway.submit_message(f"payment:{reference}", payload, rulebook.list_parties(message), message["answer_by"])
+            with self.database:
+                self.database.execute(
+                    "UPDATE orders SET outcome = ?, position = ? WHERE reference = ?",
+                    (outcome["status"], outcome["receipt"]["position"], reference),
+                )
+
+    def answer_payments(self) -> None:
+        """The receipt is not needed: the account is credited when the answer appears in this bank's own inbox."""
+        query = "SELECT position, payer, account, answer_by FROM payments WHERE status = 'open' AND payee = ?"
+        for position, payer, account, answer_by in self.database.execute(query, (self.member_index,)).fetchall():
+            kind = "accepted" if account == self.customer else "rejected"
+            message = {"kind": kind, "payer": payer, "payee": self.member_index, "payment_position": position}
+            self.gateway.submit_message(f"answer:{position}", json.dumps(message).encode(), rulebook.list_parties(message), answer_by)
+
+    def process_inbox(self) -> None:
+        """A real bank would never return. The local clock only chooses where this example stops; it decides no payment."""
+        start_millis = get_now_millis()
+        while True:
+            page = self.reader.read_inbox(self.database.execute("SELECT next_ordinal FROM inbox").fetchone()[0])
+            with self.database:
+                for statement, parameters in rulebook.generate_statements(page):
+                    self.database.execute(statement, parameters)
+            self.answer_payments()
+            has_open_payment = self.database.execute("SELECT 1 FROM payments WHERE status = 'open'").fetchone()
+            if page["watermark"] >= start_millis and not has_open_payment:
+                return
+
+    def print_statement(self) -> None:
+        for reference, account, status, cents in self.database.execute(SELECT_STATEMENT, (self.member_index,)):
+            print(f"{reference} {account} {status} cents={cents}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--member", type=int, required=True, help="the bank's member index")
+    parser.add_argument("--customer", required=True, help="its only account")
+    parser.add_argument("--dir", type=Path, required=True, help="holds the database and both services' state directories")
+    parser.add_argument("--gateway", required=True, help="the URL of nauset gateway serve")
+    parser.add_argument("--reader", required=True, help="the URL of nauset reader serve")
+    commands = parser.add_subparsers(dest="command", required=True)
+    pay = commands.add_parser("pay", help="debits the customer, and waits for the payment's receipt")
+    pay.add_argument("reference")
+    pay.add_argument("--payee", type=int, required=True, help="a member index")
+    pay.add_argument("--account", required=True)
+    pay.add_argument("--cents", type=int, required=True)
+    pay.add_argument("--answer-seconds", type=int, default=300)
+    commands.add_parser("receive", help="reads the inbox and answers, until every payment is decided")
+    commands.add_parser("statement", help="prints each payment's status and its effect on the account")
+    arguments = parser.parse_args()
+    bank = Bank(arguments)
+    if arguments.command == "statement":
+        bank.print_statement()
+    elif arguments.command == "pay":
+        bank.save_order(arguments.reference, arguments.payee, arguments.account, arguments.cents, arguments.answer_seconds)
+        bank.submit_orders()
+    else:
+        bank.submit_orders()
+        bank.process_inbox()
+
+
+if __name__ == "__main__":
+    main()

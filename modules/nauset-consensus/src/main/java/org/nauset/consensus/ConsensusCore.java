@@ -1,5 +1,10 @@
 package org.nauset.consensus;
 
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.consensus.message.ForwardedEnvelopes;
+import org.nauset.consensus.message.ForwardingAllowance;
+import org.nauset.consensus.forwarding.ForwardingHandler;
+import org.nauset.consensus.message.UplinkProbe;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +125,8 @@ public final class ConsensusCore implements EpochCore {
     private final SigningState signing;
     private final RecoveryProtocol recovery;
     private final LoadEstimator load;
+    private final AncestorEnvelopes ancestors;
+    private final ForwardingHandler forwarding;
     private final OwnEnvelopes ownEnvelopes;
     private final UnitClock unitClock;
     private final UnitCreator creator;
@@ -172,9 +179,9 @@ public final class ConsensusCore implements EpochCore {
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
         load = new LoadEstimator(committee, settings, context.getNowMillis());
-        ownEnvelopes = new OwnEnvelopes(
-                ports.envelopes(),
-                new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty));
+        ancestors = new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty);
+        forwarding = new ForwardingHandler(context, state.getLedger().getRegistry(), new ForwardingCallbacks());
+        ownEnvelopes = new OwnEnvelopes(forwarding, ancestors);
         unitClock = new UnitClock(context, graph, state.getHistory());
         creator = new UnitCreator(
                 context,
@@ -232,6 +239,7 @@ public final class ConsensusCore implements EpochCore {
     public void handlePeerConnected(int peer) {
         statusExchange.handlePeerConnected(peer);
         acknowledgements.handlePeerConnected(peer);
+        forwarding.handlePeerConnected(peer);
         recovery.handlePeerConnected(peer);
         historyReports.handlePeerConnected(peer);
         maintenance.handlePeerConnected(peer);
@@ -264,6 +272,9 @@ public final class ConsensusCore implements EpochCore {
             case Attestation attestation ->
                 verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
             case Acknowledgement acknowledgement -> acknowledgements.handleAcknowledgement(peer, acknowledgement);
+            case UplinkProbe probe -> forwarding.handleProbe(peer, probe);
+            case ForwardingAllowance allowance -> forwarding.handleAllowance(peer, allowance);
+            case ForwardedEnvelopes _ -> forwarding.handleEnvelopes(peer, verified.getEnvelopes());
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
                 forks.observeKnownForkers(peer, status.knownForkers());
@@ -339,6 +350,7 @@ public final class ConsensusCore implements EpochCore {
     public void stop() {
         context.outbox().flushMessages();
         ownEnvelopes.endEpoch();
+        forwarding.endEpoch();
         maintenance.handleStop();
     }
 
@@ -380,6 +392,7 @@ public final class ConsensusCore implements EpochCore {
                 peerHeights.getClusterHeight(),
                 synchronizer.getBackfillStatus(),
                 maintenance.getStatus(),
+ forwarding.getStatus(),
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 IntStream.range(0, context.getValidatorCount())
                         .mapToObj(graph::getNewestRound)
@@ -429,6 +442,7 @@ public final class ConsensusCore implements EpochCore {
 
     private void admitOwnUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
         recovery.observeHeader(unit.unit().signedHeader());
+        forwarding.handleOwnUnit(unit.unit());
         admission.admitOwnUnit(unit, strongParentDigests, location);
         maintenance.handleOwnUnit();
     }
@@ -479,6 +493,23 @@ public final class ConsensusCore implements EpochCore {
             if (!forks.isMuted(unit.getReference().creator())) {
                 fetchServer.forwardUnit(unit);
             }
+        }
+    }
+
+    private final class ForwardingCallbacks implements ForwardingHandler.Callbacks {
+        @Override
+        public @Nullable EnvelopeOutcome findSettledOutcome(Envelope envelope) {
+            return ancestors.findSettledOutcome(envelope);
+        }
+
+        @Override
+        public void requeueOwnUnits(long maxRound) {
+            ownEnvelopes.requeueBelow(maxRound + 1);
+        }
+
+        @Override
+        public boolean isFaulty(int peer) {
+            return ConsensusCore.this.isFaulty(peer);
         }
     }
 
@@ -551,6 +582,7 @@ public final class ConsensusCore implements EpochCore {
                 if (reference.creator() != context.getOwnIndex()) {
                     continue;
                 }
+                forwarding.handleCertifiedOwnUnit(reference.round());
                 if (unit == null) {
                     isUsageKnown = false;
                 } else if (isUsageKnown && ownLimit.tryAddUnit(unit)) {
@@ -574,6 +606,7 @@ public final class ConsensusCore implements EpochCore {
             verification.pruneCertified();
             forks.pruneAlerts();
             ownEnvelopes.requeueBelow(floor);
+            forwarding.handleCertifiedHeight(height, floor);
             requestPendingRetry();
         }
     }

@@ -1,5 +1,6 @@
 package org.nauset.consensus;
 
+import org.nauset.consensus.port.ForwardingStatus;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -178,6 +179,7 @@ public final class FollowerCore implements EpochCore {
                 peerHeights.getClusterHeight(),
                 synchronizer.getBackfillStatus(),
                 maintenance.getStatus(),
+ ForwardingStatus.EMPTY,
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 zeros,
                 List.of(),

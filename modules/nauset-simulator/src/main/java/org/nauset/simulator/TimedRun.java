@@ -77,6 +77,9 @@ final class TimedRun {
     @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
     private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
 
+    @Option(names = "--uplink-bytes-per-second", description = "Overrides each validator's estimate of its uplink.")
+    private long uplinkBytesPerSecond;
+
     @Option(names = "--unlimited-liar-links", description = "Exempts the liars from --link-bytes-per-second.")
     private boolean hasUnlimitedLiarLinks;
 
@@ -247,7 +250,7 @@ final class TimedRun {
         summary.put("finalized_count", latencies.getTotalCount());
         summary.put("refused_count", refusedCount);
         summary.put("unfinished_count", submittedCount - latencies.getTotalCount());
-        Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests")
+        Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests", "forwarded_bytes", "proxied_bytes", "forwarding_timeouts")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         summary.put("measured_coin_decisions", measuredCoinCount);
         if (firstEpochEndMicros < context.getNowMicros()) {
@@ -318,7 +321,7 @@ final class TimedRun {
 
         return defaults.withRoundIntervals(
                 Objects.requireNonNullElse(roundIntervalMillis, defaults.roundIntervalMillis()),
-                defaults.idleRoundIntervalMillis());
+                defaults.idleRoundIntervalMillis()).withTuning(defaults.tuning().withUplink(uplinkBytesPerSecond));
     }
 
     private ProtocolParameters createParameters(int validatorCount) {

@@ -174,8 +174,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     }
 
     /** The outcome that every later block would give the envelope, or null if one could still make an entry of it. */
-    @Nullable
-    EnvelopeOutcome findSettledOutcome(Envelope envelope) {
+    public @Nullable EnvelopeOutcome findSettledOutcome(Envelope envelope) {
         ClientRecord client = registry.findClient(envelope.getClientId());
         if (client == null) {
             return envelope.getKind() == EntryKind.ENCRYPTION_KEY && registry.isObsolete(envelope)

@@ -1,5 +1,6 @@
 package org.nauset.consensus.creation;
 
+import org.nauset.consensus.port.ClusterLoad;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -29,6 +30,14 @@ public final class OwnEnvelopes {
     public OwnEnvelopes(EnvelopeQueue queue, AncestorEnvelopes ancestors) {
         this.ancestors = ancestors;
         this.queue = queue;
+    }
+
+    boolean isQueueEmpty() {
+        return queue.isEmpty();
+    }
+
+    void updateLoad(ClusterLoad load) {
+        queue.updateLoad(load);
     }
 
     /**

@@ -165,14 +165,14 @@ public final class UnitCreator {
 
     /** An idle validator still follows a peer into a new round, so that a quorum is ready when work arrives. */
     private boolean isIdle() {
-        return context.ports().envelopes().isEmpty()
+        return ownEnvelopes.isQueueEmpty()
                 && !graph.hasUnorderedPayload()
                 && graph.getHighestRound() <= signing.getLastRound();
     }
 
     private void createUnit(long round, List<UnitReference> strongParents) {
         createdMillis = context.getNowMillis();
-        context.ports().envelopes().updateLoad(load.updateEstimate(createdMillis));
+        ownEnvelopes.updateLoad(load.updateEstimate(createdMillis));
         context.outbox().setMinDelay(load.getFlushDelayMillis());
         SigningContext signingContext = context.cluster().getEpochSigningContext();
         BitSet strongParentCreators = new BitSet();

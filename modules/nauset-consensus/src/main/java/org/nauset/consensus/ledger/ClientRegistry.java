@@ -128,6 +128,16 @@ public final class ClientRegistry {
                 || (envelope.getKind().usesGatewaySequence() && client.areSequencesFinal(envelope));
     }
 
+    /** True if the next block would not skip the instruction or cancellation, given a valid signature. For the consensus thread only. */
+    public boolean isExecutable(Envelope envelope) {
+        ClientRecord gateway = findGateway(envelope.getClientId());
+        return gateway != null
+                && !gateway.isRevoked()
+                && gateway.acceptsSession(envelope)
+                && envelope.getEndSequence() - gateway.getLowestOpenSequence() <= cluster.getParameters().sequenceWindow()
+                && hasRoomForGap(gateway);
+    }
+
     void enterEpoch(ClusterContext epochCluster, int epochGapsPerMember) {
         cluster = epochCluster;
         maxGapsPerMember = epochGapsPerMember;

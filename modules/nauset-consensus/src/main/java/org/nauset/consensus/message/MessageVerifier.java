@@ -37,6 +37,9 @@ public final class MessageVerifier {
             case UnitMessage unitMessage -> {
                 return new VerifiedMessage(message, verifyUnit(unitMessage), content.epoch(), null);
             }
+            case ForwardedEnvelopes forwarded -> {
+                return new VerifiedMessage(message, null, forwarded.decodeEnvelopes(cluster.getCommittee()), content.epoch(), null);
+            }
             case FetchRequest request -> {
                 checkIndex(request.anchor().creator());
                 int validatorCount = cluster.getValidatorCount();

@@ -33,7 +33,10 @@ public sealed interface PeerMessage
                 ResharingMessage,
                 Ping,
                 Pong,
-                RelaySubscription {
+                RelaySubscription,
+ UplinkProbe,
+ ForwardingAllowance,
+ ForwardedEnvelopes {
     /** Holds a maximal unit, or a synchronization reply of SYNC_REPLY_BYTES plus one batch and one entry. */
     int MAX_FRAME_BYTES = 16 << 20;
 
@@ -76,7 +79,10 @@ public sealed interface PeerMessage
         /** The bodies of RECOVERY_REQUEST and RECOVERY_REPLY, followed by a {@link SigningClaim} or a request's extension. */
         CLAIM_REQUEST(RecoveryRequest::readWithClaim, false),
         CLAIM_REPLY(RecoveryReply::readWithClaim, false),
-        ACKNOWLEDGEMENT(Acknowledgement::read, false, PeerVersion.V4);
+        ACKNOWLEDGEMENT(Acknowledgement::read, false, PeerVersion.V4),
+        UPLINK_PROBE(UplinkProbe::read, false, PeerVersion.V4),
+        FORWARDING_ALLOWANCE(ForwardingAllowance::read, false, PeerVersion.V4),
+        FORWARDED_ENVELOPES(ForwardedEnvelopes::read, false, PeerVersion.V4);
 
         private static final Type[] BY_CODE = values();
 

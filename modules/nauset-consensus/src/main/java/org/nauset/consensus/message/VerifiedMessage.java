@@ -1,5 +1,7 @@
 package org.nauset.consensus.message;
 
+import org.nauset.protocol.envelope.Envelope;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
@@ -8,10 +10,16 @@ import org.nauset.protocol.encoding.Bytes;
 public final class VerifiedMessage {
     private final PeerMessage message;
     private final @Nullable VerifiedUnit unit;
+    private final List<Envelope> envelopes;
     private final int epoch;
     private final @Nullable Bytes uncheckedFrame;
 
     VerifiedMessage(PeerMessage message, @Nullable VerifiedUnit unit, int epoch, @Nullable Bytes uncheckedFrame) {
+        this(message, unit, List.of(), epoch, uncheckedFrame);
+    }
+
+    VerifiedMessage(PeerMessage message, @Nullable VerifiedUnit unit, List<Envelope> envelopes, int epoch, @Nullable Bytes uncheckedFrame) {
+        this.envelopes = envelopes;
         this.message = message;
         this.unit = unit;
         this.epoch = epoch;
@@ -25,6 +33,11 @@ public final class VerifiedMessage {
     /** Only for a {@link UnitMessage}. */
     public VerifiedUnit getUnit() {
         return Objects.requireNonNull(unit);
+    }
+
+    /** Only for {@link ForwardedEnvelopes}. Their signatures are unchecked. */
+    public List<Envelope> getEnvelopes() {
+        return envelopes;
     }
 
     /** See {@link EpochFrame}. */

@@ -10,9 +10,14 @@ package org.nauset.consensus.port;
  *     journal/peer-transport.md.
  * @param unitCacheBytes the payloads of unordered units kept in memory; the others are read from the log
  * @param pendingUnitBytes the units that may wait for parents, shared equally by the peers. At 64 validators the default holds about 100 rounds of the standard load.
+ * @param uplinkBytesPerSecond what this validator can send to all peers together, or 0 to estimate it
  */
 public record CoreTuning(
-        boolean sharesVerification, long checkpointShareDelayMillis, long unitCacheBytes, long pendingUnitBytes) {
+        boolean sharesVerification, long checkpointShareDelayMillis, long unitCacheBytes, long pendingUnitBytes, long uplinkBytesPerSecond) {
 
-    public static final CoreTuning DEFAULTS = new CoreTuning(true, 0, 128L << 20, 160L << 20);
+    public static final CoreTuning DEFAULTS = new CoreTuning(true, 0, 128L << 20, 160L << 20, 0);
+
+    public CoreTuning withUplink(long bytesPerSecond) {
+        return new CoreTuning(sharesVerification, checkpointShareDelayMillis, unitCacheBytes, pendingUnitBytes, bytesPerSecond);
+    }
 }

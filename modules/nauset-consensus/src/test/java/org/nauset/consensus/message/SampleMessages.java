@@ -65,6 +65,9 @@ public final class SampleMessages {
                         () -> new Acknowledgement.Item(
                                 samples.createReference(),
                                 samples.createDigest().word0() < 0)));
+            case UPLINK_PROBE -> new UplinkProbe(random.nextLong(), samples.createCounter());
+            case FORWARDING_ALLOWANCE -> new ForwardingAllowance(samples.createCounter(), samples.createCounter(), samples.createCounter());
+            case FORWARDED_ENVELOPES -> new ForwardedEnvelopes(samples.createList(0, 3, () -> samples.createEnvelope().getEncoded()));
             case STATUS ->
                 new PeerStatus(
                         samples.createCounter(),

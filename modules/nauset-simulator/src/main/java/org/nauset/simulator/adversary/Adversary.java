@@ -204,7 +204,7 @@ public final class Adversary {
             case WITHHOLD_ATTESTATIONS -> new WithholdAttestationsBehavior(context);
             case FORK_PER_PEER -> new ForkPerPeerBehavior(context);
             case SPLIT_VOTES -> new SplitVotesBehavior(context, listCommitteeIndexes(fault));
-            case CENSOR -> new CensorBehavior();
+            case CENSOR -> new CensorBehavior(context, () -> isActive(FaultAction.CENSOR));
             case FORGE -> new ForgeBehavior(context);
             case FALSE_RESPONSE -> new FalseResponseBehavior(context);
             case FLOOD -> new FloodBehavior(context);

@@ -1,5 +1,8 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.consensus.message.EpochFrame;
+import org.nauset.consensus.message.MessageVerifier;
+import org.nauset.consensus.message.VerifiedMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -133,5 +136,10 @@ record AdversaryContext(
                 .mapToObj(creator -> new UnitReference(creator, round - 1, createRandomDigest()))
                 .toList();
         return signUnit(ownIndex, round, parents, payload);
+    }
+
+    /** Returns replacement as if the sender of received had sent it. */
+    VerifiedMessage replaceMessage(VerifiedMessage received, PeerMessage replacement) {
+        return new MessageVerifier(cluster).verifyFrame(new EpochFrame(received.getEpoch(), replacement.encode()).encode());
     }
 }

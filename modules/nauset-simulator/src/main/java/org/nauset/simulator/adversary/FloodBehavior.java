@@ -56,8 +56,7 @@ final class FloodBehavior implements ByzantineBehavior {
                 && reply.requesterHeader() != null
                 && reply.requesterHeader().getHeader().round() >= FAR_FUTURE_ROUNDS) {
             PeerMessage rewritten = new RecoveryReply(reply.nonce(), reply.senderHeader(), null, reply.claim());
-            return new MessageVerifier(context.cluster())
-                    .verifyFrame(new EpochFrame(message.getEpoch(), rewritten.encode()).encode());
+return context.replaceMessage(message, rewritten);
         }
         return message;
     }

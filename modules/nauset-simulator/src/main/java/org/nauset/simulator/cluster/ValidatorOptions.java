@@ -35,7 +35,9 @@ public record ValidatorOptions(
                 random.drawBoolean(0.8),
                 random.drawOneOf(0, 0, 10),
                 random.drawOneOf(0, 2_000, 1 << 27),
-                CoreTuning.DEFAULTS.pendingUnitBytes());
+                CoreTuning.DEFAULTS.pendingUnitBytes(),
+                // A validator with a narrow uplink forwards whenever it has more than the mean load.
+                random.drawOneOf(0, 1, 1, 50_000, 1 << 30, 1 << 30));
         CoreSettings settings = CoreSettings.createDefaults(validatorIndex, 0)
                 .withRoundIntervals(
                         roundIntervalMillis * random.drawOneOf(1, 1, 1, 1, 2),

@@ -58,7 +58,7 @@ class CatchUpTest {
             script.validatorCount = 13;
             script.maxUnitBytes = 65 << 10;
             // 13 rounds of a busy creator's units.
-            script.tuning = new CoreTuning(true, 0, 128L << 20, 3_600_000);
+            script.tuning = new CoreTuning(true, 0, 128L << 20, 3_600_000, 0);
         });
         List<Integer> loadedPeers =
                 IntStream.rangeClosed(1, loadedCount).boxed().toList();

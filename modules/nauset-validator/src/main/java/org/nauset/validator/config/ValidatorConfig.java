@@ -124,6 +124,7 @@ public record ValidatorConfig(
                         0,
                         MAX_ROUND_INTERVAL_MILLIS),
                 config.getLong("unit_cache_bytes", defaults.unitCacheBytes(), 0, 1L << 40),
-                CoreTuning.DEFAULTS.pendingUnitBytes());
+                defaults.pendingUnitBytes(),
+ config.getLong("uplink_bytes_per_second", defaults.uplinkBytesPerSecond(), 0, 1L << 40));
     }
 }

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.consensus.port.ForwardingStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.CallOptions;
@@ -292,8 +293,7 @@ final class ApiFixture implements AutoCloseable {
                 ledger.nextPosition,
                 height + lagBlockCount,
                 BackfillStatus.EMPTY,
-                maintenance,
-                millisSinceCheckpoint,
+maintenance, ForwardingStatus.EMPTY, millisSinceCheckpoint,
                 List.of(),
                 List.of(3),
                 0,

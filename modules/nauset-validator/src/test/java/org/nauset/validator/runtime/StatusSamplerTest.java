@@ -1,5 +1,6 @@
 package org.nauset.validator.runtime;
 
+import org.nauset.consensus.port.ForwardingStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nauset.validator.runtime.StatusSampler.SAMPLE_INTERVAL_NANOS;
 
@@ -41,8 +42,7 @@ class StatusSamplerTest {
             0,
             0,
             BackfillStatus.EMPTY,
-            MaintenanceStatus.STARTING,
-            0,
+MaintenanceStatus.STARTING, ForwardingStatus.EMPTY, 0,
             List.of(),
             List.of(),
             0,

@@ -1,0 +1,83 @@
+package org.nauset.consensus.forwarding;
+
+import java.util.Arrays;
+import org.nauset.consensus.message.ForwardingAllowance;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+/** The newest {@link ForwardingAllowance} of each peer, and the estimate of the own uplink that follows from them. */
+final class PeerReports {
+    /** A validator probes at least half this often while it creates units. */
+    private static final long LIFETIME_MILLIS = 2 * ForwardingHandler.MAX_PROBE_INTERVAL_MILLIS + 500;
+
+    /** A shorter drain time may be jitter. The estimate is then only a lower bound. */
+    private static final long MIN_SIGNIFICANT_DRAIN_MILLIS = 12;
+
+    private final int faultBound;
+    private final long configuredBytesPerSecond;
+    private final @Nullable ForwardingAllowance[] reports;
+    private final long[] receivedMillis;
+    private boolean hasNewReport;
+    private long estimatedBytesPerSecond;
+    private long drainMillis;
+    private long maxAllowanceBytesPerSecond;
+
+    /** @param configuredBytesPerSecond replaces the estimate, unless it is 0 */
+    PeerReports(int validatorCount, int faultBound, long configuredBytesPerSecond) {
+        this.faultBound = faultBound;
+        this.configuredBytesPerSecond = configuredBytesPerSecond;
+        reports = new ForwardingAllowance[validatorCount];
+        receivedMillis = new long[validatorCount];
+    }
+
+    void recordReport(int peer, ForwardingAllowance report, long nowMillis) {
+        reports[peer] = report;
+        receivedMillis[peer] = nowMillis;
+        hasNewReport = true;
+    }
+
+    /**
+     * Omits the most pessimistic third of the reports, so with all peers' reports f liars cannot move the estimate outside the
+     * honest ones. It changes only while 2f peers report.
+     */
+    void updateEstimate(long nowMillis) {
+        Arrays.setAll(reports, peer -> nowMillis < receivedMillis[peer] + LIFETIME_MILLIS ? reports[peer] : null);
+        if (!hasNewReport) {
+            return;
+        }
+        hasNewReport = false;
+        long[] rates = sortValues(ForwardingAllowance::uplinkBytesPerSecond);
+        int reportCount = rates.length;
+        if (reportCount >= 2 * faultBound) {
+            estimatedBytesPerSecond = rates[reportCount / 3];
+            drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - reportCount / 3];
+        }
+        maxAllowanceBytesPerSecond = reportCount == 0
+                ? 0
+                : sortValues(ForwardingAllowance::bytesPerSecond)[reportCount - 1 - reportCount / 3];
+    }
+
+    /** 0 before the first estimate. */
+    long getUplinkBytesPerSecond() {
+        return configuredBytesPerSecond > 0 ? configuredBytesPerSecond : estimatedBytesPerSecond;
+    }
+
+    /** False if the uplink may be much wider than {@link #getUplinkBytesPerSecond}. */
+    boolean isUplinkKnown() {
+        return configuredBytesPerSecond > 0 || drainMillis >= MIN_SIGNIFICANT_DRAIN_MILLIS;
+    }
+
+    /** It is at most what a third of the peers allow, so that a liar attracts no more envelopes than an honest proxy. */
+    long getAllowanceBytesPerSecond(int peer) {
+        ForwardingAllowance report = reports[peer];
+        return report == null ? 0 : Math.min(report.bytesPerSecond(), maxAllowanceBytesPerSecond);
+    }
+
+    private long[] sortValues(ToLongFunction<ForwardingAllowance> getter) {
+        return Arrays.stream(reports)
+                .filter(Objects::nonNull)
+                .mapToLong(getter)
+                .sorted()
+                .toArray();
+    }
+}

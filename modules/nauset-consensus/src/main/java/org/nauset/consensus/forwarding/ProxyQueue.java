@@ -1,0 +1,207 @@
+package org.nauset.consensus.forwarding;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.context.CoreContext;
+import java.util.Deque;
+import org.nauset.protocol.envelope.Envelope;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.nauset.protocol.genesis.ProtocolParameters;
+import java.util.stream.Stream;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.protocol.unit.UnitPayloadBuilder;
+import org.nauset.consensus.ledger.Verdict;
+/**
+ * The envelopes that peers have forwarded to this validator. They use only what own envelopes leave of a unit and of the uplink, and
+ * no member's share. Any of them may be dropped, because its sender still holds it.
+ */
+final class ProxyQueue {
+    /** Forwarded envelopes use at most these parts of a unit's limits, which bounds what liars can add to honest units. */
+    private static final int BYTES_DIVISOR = 2;
+
+    private static final int ENVELOPE_COUNT_DIVISOR = 8;
+
+    /** The sender has tried another proxy by then. */
+    private static final int LIFETIME_UNIT_COUNT = 8;
+
+    /** The spare uplink of this time is kept for a burst. It exceeds the burst of a {@link Proxy}. */
+    private static final long MAX_BURST_MILLIS = 300;
+
+    private record Item(Envelope envelope, long receivedMillis, long unitIndex) {}
+
+    private static final class Sender {
+        final Deque<Item> items = new ArrayDeque<>();
+        final RateMeter usage;
+
+        /** Both include the envelopes whose signatures are being checked. */
+        int envelopeCount;
+
+        int sizeBytes;
+        boolean isForger;
+
+        Sender(long nowMillis) {
+            usage = new RateMeter(nowMillis);
+        }
+
+        void addUsage(Envelope envelope, int sign) {
+            envelopeCount += sign;
+            sizeBytes += sign * UnitPayload.getFramedBytes(envelope);
+        }
+
+        void removeFirst() {
+            addUsage(items.removeFirst().envelope(), -1);
+        }
+    }
+
+    private final CoreContext context;
+    private final ClientRegistry registry;
+    private final ProtocolParameters parameters;
+    private final List<Sender> senders;
+
+    /** Those with items, in the order of their turns. */
+    private final Deque<Sender> waitingSenders = new ArrayDeque<>();
+
+    private double spareBytesPerSecond;
+
+    /** Negative after an envelope that was larger than the rest. */
+    private double availableBytes;
+
+    private long unitIndex;
+    private long takenBytes;
+
+    ProxyQueue(CoreContext context, ClientRegistry registry) {
+        this.context = context;
+        this.registry = registry;
+        parameters = context.cluster().getParameters();
+        senders = Stream.generate(() -> new Sender(context.getNowMillis()))
+                .limit(context.getValidatorCount())
+                .toList();
+    }
+
+    /** Per unit. */
+    static int getMaxEnvelopeCount(ProtocolParameters parameters) {
+        return Math.ceilDiv(parameters.maxUnitEnvelopes(), ENVELOPE_COUNT_DIVISOR);
+    }
+
+    boolean isEmpty() {
+        return waitingSenders.isEmpty();
+    }
+
+    long getTakenBytes() {
+        return takenBytes;
+    }
+
+    /** The recent bytes per second from all senders. */
+    double getUsageRate() {
+        return senders.stream().mapToDouble(sender -> sender.usage.getRate()).sum();
+    }
+
+    /** A unit with an invalid signature would prove this validator a forger, so workers check each one first. */
+    void receiveEnvelopes(int peer, List<Envelope> envelopes) {
+        Sender sender = senders.get(peer);
+        List<Envelope> accepted = new ArrayList<>();
+        for (Envelope envelope : envelopes) {
+            boolean hasSpace = sender.envelopeCount < 2 * getMaxEnvelopeCount(parameters)
+                    && sender.sizeBytes < parameters.maxUnitBytes();
+            if (hasSpace && !sender.isForger && registry.isExecutable(envelope) && !registry.isObsolete(envelope)) {
+                sender.addUsage(envelope, 1);
+                accepted.add(envelope);
+            }
+        }
+        if (!accepted.isEmpty()) {
+            context.ports()
+                    .tasks()
+                    .runTask(
+                            TaskRunner.Priority.VERIFICATION,
+                            () -> accepted.stream().allMatch(envelope -> registry.verifyEnvelope(envelope) == Verdict.VALID),
+                            isValid -> handleVerdict(sender, accepted, isValid));
+        }
+    }
+
+    /**
+     * Call before each own unit.
+     *
+     * @param uplinkBytesPerSecond the payload rate that the uplink has left for forwarded envelopes
+     */
+    void startUnit(double uplinkBytesPerSecond, double unitsPerSecond, long elapsedMillis) {
+        unitIndex++;
+        spareBytesPerSecond =
+                Math.clamp(uplinkBytesPerSecond, 0, unitsPerSecond * parameters.maxUnitBytes() / BYTES_DIVISOR);
+        availableBytes = Math.min(
+                availableBytes + spareBytesPerSecond / 1000 * elapsedMillis,
+                spareBytesPerSecond / 1000 * MAX_BURST_MILLIS);
+        senders.forEach(sender -> sender.usage.recordAmount(0, context.getNowMillis()));
+        waitingSenders.removeIf(sender -> {
+            while (!sender.items.isEmpty() && sender.items.getFirst().unitIndex() + LIFETIME_UNIT_COUNT < unitIndex) {
+                sender.removeFirst();
+            }
+            return sender.items.isEmpty();
+        });
+    }
+
+    /** What the other senders leave of the spare uplink, if each of them gets its usage up to an equal share. */
+    long computeAllowance(int peer) {
+        if (senders.get(peer).isForger) {
+            return 0;
+        }
+        double[] rates = IntStream.range(0, senders.size())
+                .filter(other -> other != peer)
+                .mapToDouble(other -> senders.get(other).usage.getRate())
+                .filter(rate -> rate >= 1)
+                .sorted()
+                .toArray();
+        double remainingRate = spareBytesPerSecond;
+        for (int index = 0; index < rates.length; index++) {
+            remainingRate -= Math.min(rates[index], remainingRate / (rates.length - index + 1));
+        }
+        return (long) remainingRate;
+    }
+
+    /** Adds envelopes to unit, one per sender in turn, and returns them. */
+    List<Envelope> takeEnvelopes(UnitPayloadBuilder unit, UnitAncestry ancestry) {
+        List<Envelope> envelopes = new ArrayList<>();
+        List<Sender> blockedSenders = new ArrayList<>();
+        long endBytes = takenBytes + parameters.maxUnitBytes() / BYTES_DIVISOR;
+        int remainingCount = getMaxEnvelopeCount(parameters);
+        while (!waitingSenders.isEmpty() && remainingCount > 0 && availableBytes > 0 && takenBytes < endBytes) {
+            Sender sender = waitingSenders.removeFirst();
+            Item item = sender.items.getFirst();
+            Envelope envelope = item.envelope();
+            if (!registry.isObsolete(envelope) && ancestry.findCopy(envelope) == null) {
+                if (item.receivedMillis() > ancestry.getMaxAcceptedMillis()
+                        || ancestry.mayPrecedePassedDeadline(envelope)
+                        || !unit.addEnvelope(envelope)) {
+                    blockedSenders.add(sender);
+                    continue;
+                }
+                int sizeBytes = UnitPayload.getFramedBytes(envelope);
+                envelopes.add(envelope);
+                availableBytes -= sizeBytes;
+                takenBytes += sizeBytes;
+                sender.usage.recordAmount(sizeBytes, context.getNowMillis());
+            }
+            remainingCount--;
+            sender.removeFirst();
+            if (!sender.items.isEmpty()) {
+                waitingSenders.addLast(sender);
+            }
+        }
+        blockedSenders.reversed().forEach(waitingSenders::addFirst);
+        return envelopes;
+    }
+
+    private void handleVerdict(Sender sender, List<Envelope> envelopes, boolean isValid) {
+        sender.isForger |= !isValid;
+        if (sender.isForger) {
+            return;
+        }
+        if (sender.items.isEmpty()) {
+            waitingSenders.addLast(sender);
+        }
+        envelopes.forEach(envelope -> sender.items.addLast(new Item(envelope, context.getNowMillis(), unitIndex)));
+    }
+}

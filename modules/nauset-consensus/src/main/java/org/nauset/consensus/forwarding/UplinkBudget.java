@@ -1,0 +1,84 @@
+package org.nauset.consensus.forwarding;
+
+/** Divides the own uplink among own envelopes, forwarding and other validators' envelopes. Rates are in bytes per second. */
+final class UplinkBudget {
+    /** Own envelopes beyond this part of the uplink are forwarded. The rest absorbs bursts, relays and catch-up. */
+    private static final double OWN_FRACTION = 0.5;
+
+    /** A proxy fills its uplink up to this part, so that q proxies can carry what n validators carry at OWN_FRACTION. */
+    private static final double PROXY_FRACTION = 0.7;
+
+    /** A validator keeps at least this multiple of the mean load, because forwarding cannot relieve a whole cluster. */
+    private static final double MIN_RELATIVE_LOAD = 1.25;
+
+    private final PeerReports reports;
+
+    /** What own units would hold without forwarding. */
+    private final RateMeter offered;
+
+    private final RateMeter forwarded;
+    private final RateMeter cluster;
+    private final RateMeter units;
+    private int recipientCount = 1;
+
+    UplinkBudget(PeerReports reports, long nowMillis) {
+        this.reports = reports;
+        offered = new RateMeter(nowMillis);
+        forwarded = new RateMeter(nowMillis);
+        cluster = new RateMeter(nowMillis);
+        units = new RateMeter(nowMillis);
+    }
+
+    /** @param clusterBytes the payloads of all units since the previous own unit */
+    void startUnit(int connectedPeerCount, long clusterBytes, long nowMillis) {
+        recipientCount = Math.max(1, connectedPeerCount);
+        offered.recordAmount(0, nowMillis);
+        forwarded.recordAmount(0, nowMillis);
+        cluster.recordAmount((double) clusterBytes, nowMillis);
+        units.recordAmount(1, nowMillis);
+    }
+
+    /** Returns how many of the next unit's offeredBytes should be forwarded; 0 or less for none. */
+    double recordOfferedBytes(int offeredBytes, long elapsedMillis, long nowMillis) {
+        offered.recordAmount(offeredBytes, nowMillis);
+        double maxRate = computeMaxOwnRate();
+        return reports.isUplinkKnown() && offered.getRate() > maxRate
+                ? offeredBytes - maxRate / 1000 * elapsedMillis
+                : 0;
+    }
+
+    void recordForwardedBytes(int sizeBytes, long nowMillis) {
+        forwarded.recordAmount(sizeBytes, nowMillis);
+    }
+
+    /** True if the own load is high enough to need a current estimate. */
+    boolean isNearLimit() {
+        return offered.getRate() > Math.max(computeMinOwnRate(), computeUnitRate(OWN_FRACTION) / 2);
+    }
+
+    /** The payload rate that is left for other validators' envelopes; negative if there is none. */
+    double computeSpareRate() {
+        return computeUnitRate(PROXY_FRACTION) - offered.getRate();
+    }
+
+    double getUnitsPerSecond() {
+        return units.getRate();
+    }
+
+    int getRecipientCount() {
+        return recipientCount;
+    }
+
+    private double computeMaxOwnRate() {
+        return Math.max(computeMinOwnRate(), computeUnitRate(OWN_FRACTION));
+    }
+
+    private double computeMinOwnRate() {
+        return MIN_RELATIVE_LOAD * cluster.getRate() / (recipientCount + 1);
+    }
+
+    /** The payload rate of own units that uses uplinkFraction of the uplink, together with forwarding. */
+    private double computeUnitRate(double uplinkFraction) {
+        return (uplinkFraction * reports.getUplinkBytesPerSecond() - forwarded.getRate()) / recipientCount;
+    }
+}

@@ -1,5 +1,8 @@
 package org.nauset.consensus.message;
 
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +72,10 @@ class PeerMessageTest {
         assertRejected(new FetchReply(foreignUnit, List.of()), "validatorIndex=4");
         assertRejected(new Attestation(List.of(foreignUnit)), "validatorIndex=4");
         assertRejected(new Acknowledgement(List.of(new Acknowledgement.Item(foreignUnit, false))), "validatorIndex=4");
+        assertRejected(createForwarded(Envelope.createOpenSession(Digest.ZERO, SessionId.NONE, 1), 1), "kind=OPEN_SESSION");
+        Envelope ordered = Envelope.createUnsigned(EntryKind.INSTRUCTION, /* isOrdered= */ true, Digest.ZERO, 0, List.of(samples.createBytes(10_000)));
+        assertRejected(createForwarded(ordered, 1), "isOrdered=true");
+        assertRejected(createForwarded(ordered, 500), "forwardedBytes=");
         assertRejected(new Alert(0, List.of()), "alertUnitCount=0");
         assertRejected(new Alert(0, List.of(foreignUnit)), "validatorIndex=4");
         assertRejected(new Alert(0, List.of(unit, new UnitReference(1, 1, Digest.ZERO))), "alertRound=1");
@@ -102,6 +109,10 @@ class PeerMessageTest {
                 List.of());
 
         assertRejected(new BlockReply(0, List.of(part)), "recordCount=5000");
+    }
+
+    private static ForwardedEnvelopes createForwarded(Envelope envelope, int copyCount) {
+        return new ForwardedEnvelopes(Collections.nCopies(copyCount, envelope.getEncoded()));
     }
 
     private void assertRejected(PeerMessage message, String expectedText) {

@@ -1,5 +1,7 @@
 package org.nauset.consensus.message;
 
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -67,7 +69,7 @@ public final class SampleMessages {
                                 samples.createDigest().word0() < 0)));
             case UPLINK_PROBE -> new UplinkProbe(random.nextLong(), samples.createCounter());
             case FORWARDING_ALLOWANCE -> new ForwardingAllowance(samples.createCounter(), samples.createCounter(), samples.createCounter());
-            case FORWARDED_ENVELOPES -> new ForwardedEnvelopes(samples.createList(0, 3, () -> samples.createEnvelope().getEncoded()));
+            case FORWARDED_ENVELOPES -> new ForwardedEnvelopes(samples.createList(0, 3, () -> Envelope.createUnsigned(EntryKind.INSTRUCTION, /* isOrdered= */ false, samples.createDigest(), random.nextInt(1000), List.of(samples.createBytes(9))).getEncoded()));
             case STATUS ->
                 new PeerStatus(
                         samples.createCounter(),

@@ -1,5 +1,6 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.encoding.Digest;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import org.nauset.protocol.crypto.SigningKey;
@@ -33,6 +34,10 @@ final class OwnGateway {
                         .asBytes());
         identity = new ClientIdentity(ClientRole.GATEWAY, context.ownIndex(), Bytes.wrap(key.getPublicKey()));
     }
+
+    Digest computeId() {
+ return identity.computeId();
+ }
 
     Envelope signEnrolment() {
         return reportEnvelope(

@@ -46,6 +46,7 @@ public enum FaultAction {
     FALSE_ACKNOWLEDGEMENTS(Category.LYING),
     SELECTIVE_ACKNOWLEDGEMENTS(Category.LYING),
     LATE_ACKNOWLEDGEMENTS(Category.LYING),
+    ABUSE_FORWARDING(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */
@@ -76,7 +77,7 @@ public enum FaultAction {
 
     /** Returns whether the liar enrols gateways that the genesis does not list. */
     public boolean enrolsGateways() {
-        return this == ALTERNATE_ENROLMENTS || this == FLOOD_FULL_UNITS || floodsSignatures();
+        return this == ALTERNATE_ENROLMENTS || this == ABUSE_FORWARDING || this == FLOOD_FULL_UNITS || floodsSignatures();
     }
 
     /** Returns whether the validator has no process while the fault is active. */

@@ -1,5 +1,6 @@
 package org.nauset.simulator.scripted;
 
+import org.nauset.consensus.port.CoreTuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -173,6 +174,8 @@ class AcknowledgedParentsTest {
         ScriptedCluster cluster = startCluster(script -> {
             script.validatorCount = 16;
             script.delayModel = (_, _) -> 15_000;
+            // Otherwise the creator forwards its envelopes, and its units are not full.
+            script.tuning = CoreTuning.DEFAULTS.withUplink(1L << 40);
             script.ignoresAcknowledgements = ignoresAcknowledgements;
         });
         int[] copyCount = {0};

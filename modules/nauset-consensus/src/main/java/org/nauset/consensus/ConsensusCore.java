@@ -1,10 +1,5 @@
 package org.nauset.consensus;
 
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.consensus.message.ForwardedEnvelopes;
-import org.nauset.consensus.message.ForwardingAllowance;
-import org.nauset.consensus.forwarding.ForwardingHandler;
-import org.nauset.consensus.message.UplinkProbe;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +29,7 @@ import org.nauset.consensus.fetch.DeliveryTracker;
 import org.nauset.consensus.fetch.FetchServer;
 import org.nauset.consensus.fetch.UnitFetcher;
 import org.nauset.consensus.fork.ForkHandler;
+import org.nauset.consensus.forwarding.ForwardingHandler;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.message.Acknowledgement;
@@ -49,6 +45,8 @@ import org.nauset.consensus.message.EpochProofRequest;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.ForkProofMessage;
+import org.nauset.consensus.message.ForwardedEnvelopes;
+import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.Ping;
 import org.nauset.consensus.message.Pong;
@@ -62,6 +60,7 @@ import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.UplinkProbe;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.ordering.Beacon;
@@ -86,6 +85,7 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.SignedHeader;
@@ -179,7 +179,8 @@ public final class ConsensusCore implements EpochCore {
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
         load = new LoadEstimator(committee, settings, context.getNowMillis());
-        ancestors = new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty);
+        ancestors =
+                new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty);
         forwarding = new ForwardingHandler(context, state.getLedger().getRegistry(), new ForwardingCallbacks());
         ownEnvelopes = new OwnEnvelopes(forwarding, ancestors);
         unitClock = new UnitClock(context, graph, state.getHistory());
@@ -392,7 +393,7 @@ public final class ConsensusCore implements EpochCore {
                 peerHeights.getClusterHeight(),
                 synchronizer.getBackfillStatus(),
                 maintenance.getStatus(),
- forwarding.getStatus(),
+                forwarding.getStatus(),
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 IntStream.range(0, context.getValidatorCount())
                         .mapToObj(graph::getNewestRound)

@@ -1,6 +1,5 @@
 package org.nauset.consensus;
 
-import org.nauset.consensus.port.ForwardingStatus;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
@@ -179,7 +179,7 @@ public final class FollowerCore implements EpochCore {
                 peerHeights.getClusterHeight(),
                 synchronizer.getBackfillStatus(),
                 maintenance.getStatus(),
- ForwardingStatus.EMPTY,
+                ForwardingStatus.EMPTY,
                 context.getNowMillis() - chain.getCertifiedMillis(),
                 zeros,
                 List.of(),

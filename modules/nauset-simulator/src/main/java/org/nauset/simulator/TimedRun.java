@@ -250,7 +250,15 @@ final class TimedRun {
         summary.put("finalized_count", latencies.getTotalCount());
         summary.put("refused_count", refusedCount);
         summary.put("unfinished_count", submittedCount - latencies.getTotalCount());
-        Stream.of("blocks", "ordered_units", "coin_decisions", "fetch_requests", "block_requests", "forwarded_bytes", "proxied_bytes", "forwarding_timeouts")
+        Stream.of(
+                        "blocks",
+                        "ordered_units",
+                        "coin_decisions",
+                        "fetch_requests",
+                        "block_requests",
+                        "forwarded_bytes",
+                        "proxied_bytes",
+                        "forwarding_timeouts")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         summary.put("measured_coin_decisions", measuredCoinCount);
         if (firstEpochEndMicros < context.getNowMicros()) {
@@ -320,8 +328,9 @@ final class TimedRun {
         CoreSettings defaults = CoreSettings.createDefaults(validatorIndex, 0);
 
         return defaults.withRoundIntervals(
-                Objects.requireNonNullElse(roundIntervalMillis, defaults.roundIntervalMillis()),
-                defaults.idleRoundIntervalMillis()).withTuning(defaults.tuning().withUplink(uplinkBytesPerSecond));
+                        Objects.requireNonNullElse(roundIntervalMillis, defaults.roundIntervalMillis()),
+                        defaults.idleRoundIntervalMillis())
+                .withTuning(defaults.tuning().withUplink(uplinkBytesPerSecond));
     }
 
     private ProtocolParameters createParameters(int validatorCount) {

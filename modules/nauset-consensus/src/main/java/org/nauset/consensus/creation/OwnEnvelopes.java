@@ -1,11 +1,11 @@
 package org.nauset.consensus.creation;
 
-import org.nauset.consensus.port.ClusterLoad;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.nauset.consensus.block.BatchLimit;
+import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.protocol.envelope.Envelope;

@@ -2,6 +2,7 @@ package org.nauset.consensus.forwarding;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** The runs that one message takes to one proxy. */
 final class Batch {
     final Proxy proxy;

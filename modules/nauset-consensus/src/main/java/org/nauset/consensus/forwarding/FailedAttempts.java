@@ -1,10 +1,11 @@
 package org.nauset.consensus.forwarding;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedMap;
+
 /** Remembers the envelopes that a proxy has not made final, while they pass through the queue again. */
 final class FailedAttempts {
     /** A requeued envelope precedes newer ones, so it leaves the queue long before this time. */

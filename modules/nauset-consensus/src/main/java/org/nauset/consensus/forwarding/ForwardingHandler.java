@@ -3,27 +3,28 @@ package org.nauset.consensus.forwarding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.nauset.consensus.ledger.ClientRegistry;
-import org.nauset.consensus.port.ClusterLoad;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.consensus.port.EnvelopeOutcome;
-import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.UplinkProbe;
+import org.nauset.consensus.port.ClusterLoad;
+import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.consensus.port.ForwardingStatus;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.Unit;
-import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitPayloadBuilder;
-import org.nauset.consensus.message.UplinkProbe;
+
 /**
  * The core's entry point for forwarding. It stands between the {@link EnvelopeQueue} and own units: it sends the envelopes that exceed
  * the uplink to proxies, and adds those that peers have sent. No vote, decision or block reads this package. See
@@ -33,11 +34,14 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
     /** A validator that neither forwards nor acts as a proxy probes this rarely. */
     static final long MAX_PROBE_INTERVAL_MILLIS = 1000;
 
+    /** Under a steady load, every probe behind a unit is queued, so one precedes the unit at this interval. It costs packets. */
+    private static final long BASE_PROBE_INTERVAL_MILLIS = 2000;
+
     /** A proxy probes with each unit while it gets more than this many bytes per second. */
     private static final double MIN_PROXY_RATE = 100;
 
-    /** About the size of a unit's header and of the messages that accompany it. */
-    private static final int UNIT_OVERHEAD_BYTES = 1024;
+    /** About the size of a unit's header. */
+    private static final int UNIT_OVERHEAD_BYTES = 400;
 
     /** What forwarding needs from the rest of the core. The constructor calls none of these. */
     public interface Callbacks {
@@ -66,6 +70,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
     private long unitMillis;
     private long unitIntervalMillis;
     private long nextProbeMillis = Long.MIN_VALUE;
+    private long nextBaseProbeMillis = Long.MIN_VALUE;
     private long certifiedOwnRound = -1;
     private long forwardedBytes;
     private int unitForwardedBytes;
@@ -98,7 +103,9 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
 
     public void handleProbe(int peer, UplinkProbe probe) {
         probeMeters[peer].recordProbe(probe, context.getNowMillis());
-        probingPeers.set(peer);
+        if (probe.queuedBytes() > 0) {
+            probingPeers.set(peer);
+        }
     }
 
     public void handleAllowance(int peer, ForwardingAllowance allowance) {
@@ -116,7 +123,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
         openLists.recordOwnRound(unit.getHeader().round());
         PeerNetwork network = context.ports().network();
         long nowMillis = context.getNowMillis();
-        if (nowMillis >= nextProbeMillis || budget.isNearLimit() || proxyQueue.getUsageRate() > MIN_PROXY_RATE) {
+        if (nowMillis >= nextProbeMillis || needsCurrentEstimate()) {
             nextProbeMillis = nowMillis + MAX_PROBE_INTERVAL_MILLIS;
             long unitBytes = UNIT_OVERHEAD_BYTES + unit.payload().getLength();
             network.broadcast(new UplinkProbe(nowMillis, unitBytes * budget.getRecipientCount() + unitForwardedBytes));
@@ -174,6 +181,10 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
         selector.addAllowances(
                 peer -> canForwardTo(peer) ? reports.getAllowanceBytesPerSecond(peer) : 0, unitIntervalMillis);
         proxyQueue.startUnit(budget.computeSpareRate(), budget.getUnitsPerSecond(), unitIntervalMillis);
+        if (nowMillis >= nextBaseProbeMillis && needsCurrentEstimate()) {
+            nextBaseProbeMillis = nowMillis + BASE_PROBE_INTERVAL_MILLIS;
+            context.ports().network().broadcast(new UplinkProbe(nowMillis, 0));
+        }
     }
 
     @Override
@@ -190,7 +201,8 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
         if (ancestry.needsClockFrame()) {
             unit.reserveClockSpace();
         }
-        // The removal of a run splits the envelope around it, so in rare cases the rest does not fit. It is then requeued.
+        // The removal of a run splits the envelope around it, so in rare cases the rest does not fit. It is then
+        // requeued.
         List<Integer> unitIndexes = keptIndexes
                 .takeWhile(index -> unit.addEnvelope(taken.get(index)))
                 .boxed()
@@ -254,6 +266,10 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
                     : UnitPayload.getFramedBytes(envelope);
         }
         return sizeBytes;
+    }
+
+    private boolean needsCurrentEstimate() {
+        return budget.isNearLimit() || proxyQueue.getUsageRate() > MIN_PROXY_RATE;
     }
 
     private boolean canForwardTo(int peer) {

@@ -2,13 +2,14 @@ package org.nauset.consensus.forwarding;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.consensus.port.EnvelopeOutcome;
-import org.nauset.consensus.port.EnvelopeQueue;
-import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.protocol.envelope.Envelope;
+
 /**
  * The lists that have left the {@link EnvelopeQueue}, until each is returned. A list with a batch that has timed out is requeued
  * as a whole, and the queue drops its final envelopes. So a forwarded envelope counts against the own queue's limits until it is

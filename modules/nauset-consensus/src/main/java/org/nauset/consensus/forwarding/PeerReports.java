@@ -1,10 +1,11 @@
 package org.nauset.consensus.forwarding;
 
 import java.util.Arrays;
-import org.nauset.consensus.message.ForwardingAllowance;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.ForwardingAllowance;
+
 /** The newest {@link ForwardingAllowance} of each peer, and the estimate of the own uplink that follows from them. */
 final class PeerReports {
     /** A validator probes at least half this often while it creates units. */
@@ -37,8 +38,8 @@ final class PeerReports {
     }
 
     /**
-     * Omits the most pessimistic third of the reports, so with all peers' reports f liars cannot move the estimate outside the
-     * honest ones. It changes only while 2f peers report.
+     * Omits the highest and the lowest third of the reports, so with all peers' reports f liars can at most halve the estimate. It
+     * changes only while 2f peers report.
      */
     void updateEstimate(long nowMillis) {
         Arrays.setAll(reports, peer -> nowMillis < receivedMillis[peer] + LIFETIME_MILLIS ? reports[peer] : null);
@@ -49,7 +50,10 @@ final class PeerReports {
         long[] rates = sortValues(ForwardingAllowance::uplinkBytesPerSecond);
         int reportCount = rates.length;
         if (reportCount >= 2 * faultBound) {
-            estimatedBytesPerSecond = rates[reportCount / 3];
+            // If the uplink serves the peers in turn, the last third waits as much longer as the middle third does.
+            double secondsPerByte = 2.0 / Math.max(1, rates[reportCount / 3])
+                    - 1.0 / Math.max(1, rates[reportCount - 1 - reportCount / 3]);
+            estimatedBytesPerSecond = (long) (1 / secondsPerByte);
             drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - reportCount / 3];
         }
         maxAllowanceBytesPerSecond = reportCount == 0

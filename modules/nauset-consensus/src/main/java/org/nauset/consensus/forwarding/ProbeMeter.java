@@ -1,9 +1,10 @@
 package org.nauset.consensus.forwarding;
 
-import org.nauset.protocol.encoding.ByteReader;
+import com.google.common.math.LongMath;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.UplinkProbe;
-import com.google.common.math.LongMath;
+import org.nauset.protocol.encoding.ByteReader;
+
 /**
  * Measures one peer's uplink from its probes. A probe's delay above the lowest recent one is the time that it has spent in the
  * peer's send queues, including those in the kernel and in routers, which the peer cannot see. The clocks need no common origin.
@@ -32,6 +33,9 @@ final class ProbeMeter {
         }
         long offsetMillis = LongMath.saturatedSubtract(nowMillis, probe.sentMillis());
         minOffsetMillis = Math.min(minOffsetMillis, offsetMillis);
+        if (probe.queuedBytes() == 0) {
+            return;
+        }
         long queuedMillis =
                 LongMath.saturatedSubtract(offsetMillis, Math.min(minOffsetMillis, previousMinOffsetMillis));
         // The time until the previous probe's arrival was spent on earlier bytes.

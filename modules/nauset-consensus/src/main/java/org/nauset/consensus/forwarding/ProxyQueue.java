@@ -2,19 +2,20 @@ package org.nauset.consensus.forwarding;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.nauset.consensus.ledger.ClientRegistry;
-import org.nauset.consensus.context.CoreContext;
 import java.util.Deque;
-import org.nauset.protocol.envelope.Envelope;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.nauset.protocol.genesis.ProtocolParameters;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitPayloadBuilder;
-import org.nauset.consensus.ledger.Verdict;
+
 /**
  * The envelopes that peers have forwarded to this validator. They use only what own envelopes leave of a unit and of the uplink, and
  * no member's share. Any of them may be dropped, because its sender still holds it.
@@ -117,7 +118,8 @@ final class ProxyQueue {
                     .tasks()
                     .runTask(
                             TaskRunner.Priority.VERIFICATION,
-                            () -> accepted.stream().allMatch(envelope -> registry.verifyEnvelope(envelope) == Verdict.VALID),
+                            () -> accepted.stream()
+                                    .allMatch(envelope -> registry.verifyEnvelope(envelope) == Verdict.VALID),
                             isValid -> handleVerdict(sender, accepted, isValid));
         }
     }

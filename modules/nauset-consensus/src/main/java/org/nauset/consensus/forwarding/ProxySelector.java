@@ -1,14 +1,15 @@
 package org.nauset.consensus.forwarding;
 
 import java.util.ArrayList;
-import org.nauset.consensus.message.ForwardedEnvelopes;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.ForwardedEnvelopes;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
 /** Assigns runs to proxies, within their allowances. */
 final class ProxySelector {
     private final List<Proxy> proxies;
@@ -53,7 +54,8 @@ final class ProxySelector {
     }
 
     int countSuspendedProxies(long nowMillis) {
-        return (int) proxies.stream().filter(proxy -> proxy.isSuspended(nowMillis)).count();
+        return (int)
+                proxies.stream().filter(proxy -> proxy.isSuspended(nowMillis)).count();
     }
 
     /** The proxy with the most unused allowance, which evens out the units' sizes. */

@@ -1,18 +1,19 @@
 package org.nauset.consensus.forwarding;
 
 import java.util.ArrayList;
-import org.nauset.protocol.encoding.Bytes;
 import java.util.Comparator;
-import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.Envelope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
+
 /** Consecutive envelopes of one gateway that travel under one signature. */
 final class Run {
     /** Small against a proxy's allowance per round, and large against the cost of its signature. */

@@ -1,12 +1,13 @@
 package org.nauset.consensus.forwarding;
 
 import java.util.Arrays;
-import org.nauset.protocol.envelope.Envelope;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import org.nauset.protocol.envelope.Envelope;
+
 /** One list from the {@link EnvelopeQueue}, divided between an own unit and proxies. */
 final class TakenList {
     final List<Envelope> envelopes;

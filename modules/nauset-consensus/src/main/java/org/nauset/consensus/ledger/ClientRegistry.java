@@ -134,7 +134,8 @@ public final class ClientRegistry {
         return gateway != null
                 && !gateway.isRevoked()
                 && gateway.acceptsSession(envelope)
-                && envelope.getEndSequence() - gateway.getLowestOpenSequence() <= cluster.getParameters().sequenceWindow()
+                && envelope.getEndSequence() - gateway.getLowestOpenSequence()
+                        <= cluster.getParameters().sequenceWindow()
                 && hasRoomForGap(gateway);
     }
 

@@ -1,12 +1,13 @@
 package org.nauset.consensus.message;
 
+import java.util.List;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.envelope.Envelope;
-import java.util.List;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
+
 /**
  * Envelopes that the sender has accepted, for the recipient's next unit.
  *
@@ -55,6 +56,8 @@ public record ForwardedEnvelopes(List<Bytes> frames) implements PeerMessage {
     }
 
     private int sumFrameBytes() {
-        return frames.stream().mapToInt(frame -> Integer.BYTES + frame.getLength()).sum();
+        return frames.stream()
+                .mapToInt(frame -> Integer.BYTES + frame.getLength())
+                .sum();
     }
 }

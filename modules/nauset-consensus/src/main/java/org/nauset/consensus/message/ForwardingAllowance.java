@@ -2,6 +2,7 @@ package org.nauset.consensus.message;
 
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+
 /**
  * The reply to {@link UplinkProbe}s.
  *

@@ -38,7 +38,8 @@ public final class MessageVerifier {
                 return new VerifiedMessage(message, verifyUnit(unitMessage), content.epoch(), null);
             }
             case ForwardedEnvelopes forwarded -> {
-                return new VerifiedMessage(message, null, forwarded.decodeEnvelopes(cluster.getCommittee()), content.epoch(), null);
+                return new VerifiedMessage(
+                        message, null, forwarded.decodeEnvelopes(cluster.getCommittee()), content.epoch(), null);
             }
             case FetchRequest request -> {
                 checkIndex(request.anchor().creator());

@@ -34,9 +34,9 @@ public sealed interface PeerMessage
                 Ping,
                 Pong,
                 RelaySubscription,
- UplinkProbe,
- ForwardingAllowance,
- ForwardedEnvelopes {
+                UplinkProbe,
+                ForwardingAllowance,
+                ForwardedEnvelopes {
     /** Holds a maximal unit, or a synchronization reply of SYNC_REPLY_BYTES plus one batch and one entry. */
     int MAX_FRAME_BYTES = 16 << 20;
 

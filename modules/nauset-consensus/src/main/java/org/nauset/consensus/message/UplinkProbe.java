@@ -2,11 +2,13 @@ package org.nauset.consensus.message;
 
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+
 /**
  * Follows a unit through the sender's queues, and requests a {@link ForwardingAllowance}.
  *
  * @param sentMillis the sender's monotonic time
- * @param queuedBytes what the sender has just queued for all peers together
+ * @param queuedBytes what the sender has just queued for all peers together. It is 0 in a probe that precedes the unit, which
+ *     only shows the delay of empty queues, and gets no reply.
  */
 public record UplinkProbe(long sentMillis, long queuedBytes) implements PeerMessage {
     static UplinkProbe read(ByteReader reader) {

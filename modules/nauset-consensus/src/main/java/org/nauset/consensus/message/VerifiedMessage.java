@@ -1,10 +1,10 @@
 package org.nauset.consensus.message;
 
-import org.nauset.protocol.envelope.Envelope;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
 
 /** A message that has passed every check that needs only its own bytes and the committee, unless it is of another epoch. */
 public final class VerifiedMessage {
@@ -18,7 +18,12 @@ public final class VerifiedMessage {
         this(message, unit, List.of(), epoch, uncheckedFrame);
     }
 
-    VerifiedMessage(PeerMessage message, @Nullable VerifiedUnit unit, List<Envelope> envelopes, int epoch, @Nullable Bytes uncheckedFrame) {
+    VerifiedMessage(
+            PeerMessage message,
+            @Nullable VerifiedUnit unit,
+            List<Envelope> envelopes,
+            int epoch,
+            @Nullable Bytes uncheckedFrame) {
         this.envelopes = envelopes;
         this.message = message;
         this.unit = unit;

@@ -13,11 +13,16 @@ package org.nauset.consensus.port;
  * @param uplinkBytesPerSecond what this validator can send to all peers together, or 0 to estimate it
  */
 public record CoreTuning(
-        boolean sharesVerification, long checkpointShareDelayMillis, long unitCacheBytes, long pendingUnitBytes, long uplinkBytesPerSecond) {
+        boolean sharesVerification,
+        long checkpointShareDelayMillis,
+        long unitCacheBytes,
+        long pendingUnitBytes,
+        long uplinkBytesPerSecond) {
 
     public static final CoreTuning DEFAULTS = new CoreTuning(true, 0, 128L << 20, 160L << 20, 0);
 
     public CoreTuning withUplink(long bytesPerSecond) {
-        return new CoreTuning(sharesVerification, checkpointShareDelayMillis, unitCacheBytes, pendingUnitBytes, bytesPerSecond);
+        return new CoreTuning(
+                sharesVerification, checkpointShareDelayMillis, unitCacheBytes, pendingUnitBytes, bytesPerSecond);
     }
 }

@@ -1,8 +1,5 @@
 package org.nauset.consensus.message;
 
-import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.envelope.SessionId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +19,9 @@ import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
@@ -72,8 +72,10 @@ class PeerMessageTest {
         assertRejected(new FetchReply(foreignUnit, List.of()), "validatorIndex=4");
         assertRejected(new Attestation(List.of(foreignUnit)), "validatorIndex=4");
         assertRejected(new Acknowledgement(List.of(new Acknowledgement.Item(foreignUnit, false))), "validatorIndex=4");
-        assertRejected(createForwarded(Envelope.createOpenSession(Digest.ZERO, SessionId.NONE, 1), 1), "kind=OPEN_SESSION");
-        Envelope ordered = Envelope.createUnsigned(EntryKind.INSTRUCTION, /* isOrdered= */ true, Digest.ZERO, 0, List.of(samples.createBytes(10_000)));
+        assertRejected(
+                createForwarded(Envelope.createOpenSession(Digest.ZERO, SessionId.NONE, 1), 1), "kind=OPEN_SESSION");
+        Envelope ordered = Envelope.createUnsigned(
+                EntryKind.INSTRUCTION, /* isOrdered= */ true, Digest.ZERO, 0, List.of(samples.createBytes(10_000)));
         assertRejected(createForwarded(ordered, 1), "isOrdered=true");
         assertRejected(createForwarded(ordered, 500), "forwardedBytes=");
         assertRejected(new Alert(0, List.of()), "alertUnitCount=0");

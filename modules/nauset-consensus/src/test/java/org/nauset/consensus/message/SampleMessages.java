@@ -1,7 +1,5 @@
 package org.nauset.consensus.message;
 
-import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.envelope.Envelope;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -17,6 +15,8 @@ import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Codec;
 import org.nauset.protocol.encoding.SampleValues;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -68,8 +68,19 @@ public final class SampleMessages {
                                 samples.createReference(),
                                 samples.createDigest().word0() < 0)));
             case UPLINK_PROBE -> new UplinkProbe(random.nextLong(), samples.createCounter());
-            case FORWARDING_ALLOWANCE -> new ForwardingAllowance(samples.createCounter(), samples.createCounter(), samples.createCounter());
-            case FORWARDED_ENVELOPES -> new ForwardedEnvelopes(samples.createList(0, 3, () -> Envelope.createUnsigned(EntryKind.INSTRUCTION, /* isOrdered= */ false, samples.createDigest(), random.nextInt(1000), List.of(samples.createBytes(9))).getEncoded()));
+            case FORWARDING_ALLOWANCE ->
+                new ForwardingAllowance(samples.createCounter(), samples.createCounter(), samples.createCounter());
+            case FORWARDED_ENVELOPES ->
+                new ForwardedEnvelopes(samples.createList(
+                        0,
+                        3,
+                        () -> Envelope.createUnsigned(
+                                        EntryKind.INSTRUCTION,
+                                        /* isOrdered= */ false,
+                                        samples.createDigest(),
+                                        random.nextInt(1000),
+                                        List.of(samples.createBytes(9)))
+                                .getEncoded()));
             case STATUS ->
                 new PeerStatus(
                         samples.createCounter(),

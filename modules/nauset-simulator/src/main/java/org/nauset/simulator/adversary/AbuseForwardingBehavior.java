@@ -1,22 +1,23 @@
 package org.nauset.simulator.adversary;
 
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.block.CertifiedBlock;
 import java.util.Collections;
-import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.consensus.message.ForwardedEnvelopes;
-import org.nauset.consensus.message.ForwardingAllowance;
 import java.util.List;
 import java.util.Map;
-import org.nauset.consensus.message.PeerMessage;
-import org.nauset.protocol.genesis.ProtocolParameters;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.nauset.consensus.message.ForwardedEnvelopes;
+import org.nauset.consensus.message.ForwardingAllowance;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ProtocolParameters;
+
 /**
  * As a proxy, it reports a narrow uplink and grants an unlimited allowance, and drops the envelopes in every second period, so
  * that it passes each probation. As a sender, it ignores allowances and floods every honest peer with new, valid instructions.
@@ -42,7 +43,8 @@ final class AbuseForwardingBehavior implements ByzantineBehavior {
         gateway = new OwnGateway(context, member, -2);
         ProtocolParameters parameters = context.cluster().getParameters();
         batchSize = Math.clamp(parameters.maxUnitEnvelopes() / 8, 1, 64);
-        payload = Bytes.wrap(new byte[Math.min(parameters.maxPayloadBytes(), parameters.maxUnitBytes() / batchSize / 2)]);
+        payload =
+                Bytes.wrap(new byte[Math.min(parameters.maxPayloadBytes(), parameters.maxUnitBytes() / batchSize / 2)]);
     }
 
     @Override
@@ -57,7 +59,10 @@ final class AbuseForwardingBehavior implements ByzantineBehavior {
                 List<Envelope> candidates = new ArrayList<>(openEnvelopes.values());
                 Collections.shuffle(candidates, context.random());
                 List<Envelope> batch = context.fillUnit(candidates.stream().limit(batchSize));
-                sender.sendMessage(peer, new ForwardedEnvelopes(batch.stream().map(Envelope::getEncoded).toList()));
+                sender.sendMessage(
+                        peer,
+                        new ForwardedEnvelopes(
+                                batch.stream().map(Envelope::getEncoded).toList()));
             }
         }
     }
@@ -86,7 +91,8 @@ final class AbuseForwardingBehavior implements ByzantineBehavior {
     public void observeBlock(CertifiedBlock block) {
         Digest gatewayId = gateway.computeId();
         block.entries().stream()
-                .filter(entry -> entry.kind().usesGatewaySequence() && entry.clientId().equals(gatewayId))
+                .filter(entry ->
+                        entry.kind().usesGatewaySequence() && entry.clientId().equals(gatewayId))
                 .forEach(entry -> openEnvelopes.remove(entry.sequence()));
     }
 }

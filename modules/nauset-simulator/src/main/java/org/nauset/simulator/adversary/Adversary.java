@@ -214,7 +214,8 @@ public final class Adversary {
             case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
             case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);
             case LATE_ACKNOWLEDGEMENTS -> new LateAcknowledgementsBehavior(context, fault, faultTimeSeconds);
-            case ABUSE_FORWARDING -> new AbuseForwardingBehavior(context, member, () -> isActive(FaultAction.ABUSE_FORWARDING));
+            case ABUSE_FORWARDING ->
+                new AbuseForwardingBehavior(context, member, () -> isActive(FaultAction.ABUSE_FORWARDING));
             case SILENT_RELAY -> new SilentRelayBehavior(context);
             case SLOW_SERVICE -> new SlowServiceBehavior(context, fault, faultTimeSeconds);
             case FORGED_COPIES -> new ForgedCopiesBehavior(context);

@@ -1,8 +1,5 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.consensus.message.EpochFrame;
-import org.nauset.consensus.message.MessageVerifier;
-import org.nauset.consensus.message.VerifiedMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -14,8 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.message.EpochFrame;
+import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.crypto.SigningKey;
@@ -140,6 +140,7 @@ record AdversaryContext(
 
     /** Returns replacement as if the sender of received had sent it. */
     VerifiedMessage replaceMessage(VerifiedMessage received, PeerMessage replacement) {
-        return new MessageVerifier(cluster).verifyFrame(new EpochFrame(received.getEpoch(), replacement.encode()).encode());
+        return new MessageVerifier(cluster)
+                .verifyFrame(new EpochFrame(received.getEpoch(), replacement.encode()).encode());
     }
 }

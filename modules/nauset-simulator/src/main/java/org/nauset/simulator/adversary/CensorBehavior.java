@@ -1,9 +1,9 @@
 package org.nauset.simulator.adversary;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.VerifiedMessage;
-import java.util.List;
 import org.nauset.protocol.envelope.Envelope;
 
 /** Accepts envelopes, also as a proxy, and never includes them. */

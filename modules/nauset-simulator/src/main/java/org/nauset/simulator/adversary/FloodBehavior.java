@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
-import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.FetchRequest;
-import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.RecoveryReply;
@@ -56,7 +54,7 @@ final class FloodBehavior implements ByzantineBehavior {
                 && reply.requesterHeader() != null
                 && reply.requesterHeader().getHeader().round() >= FAR_FUTURE_ROUNDS) {
             PeerMessage rewritten = new RecoveryReply(reply.nonce(), reply.senderHeader(), null, reply.claim());
-return context.replaceMessage(message, rewritten);
+            return context.replaceMessage(message, rewritten);
         }
         return message;
     }

@@ -1,10 +1,10 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.encoding.Digest;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
@@ -36,8 +36,8 @@ final class OwnGateway {
     }
 
     Digest computeId() {
- return identity.computeId();
- }
+        return identity.computeId();
+    }
 
     Envelope signEnrolment() {
         return reportEnvelope(

@@ -220,7 +220,8 @@ final class ProcessMonitor {
             context.coverage().addCount("coin_decisions", status.coinDecisionCount());
             context.coverage().addCount("forwarded_bytes", status.forwarding().forwardedBytes());
             context.coverage().addCount("proxied_bytes", status.forwarding().proxiedBytes());
-            context.coverage().addCount("forwarding_timeouts", status.forwarding().timeoutCount());
+            context.coverage()
+                    .addCount("forwarding_timeouts", status.forwarding().timeoutCount());
             context.coverage().addCount("fetch_requests", status.fetchRequestCount());
             context.coverage().addCount("requeued_envelopes", statistics.requeuedCount());
         }

@@ -77,7 +77,10 @@ public enum FaultAction {
 
     /** Returns whether the liar enrols gateways that the genesis does not list. */
     public boolean enrolsGateways() {
-        return this == ALTERNATE_ENROLMENTS || this == ABUSE_FORWARDING || this == FLOOD_FULL_UNITS || floodsSignatures();
+        return this == ALTERNATE_ENROLMENTS
+                || this == ABUSE_FORWARDING
+                || this == FLOOD_FULL_UNITS
+                || floodsSignatures();
     }
 
     /** Returns whether the validator has no process while the fault is active. */

@@ -1,6 +1,5 @@
 package org.nauset.simulator.scripted;
 
-import org.nauset.consensus.port.CoreTuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -15,6 +14,7 @@ import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreTuning;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;

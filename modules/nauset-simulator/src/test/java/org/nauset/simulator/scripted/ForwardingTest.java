@@ -1,30 +1,28 @@
 package org.nauset.simulator.scripted;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.nauset.protocol.encoding.Bytes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.message.ForwardedEnvelopes;
+import org.nauset.consensus.message.ForwardingAllowance;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.port.CoreTuning;
-import org.nauset.protocol.encoding.Digest;
+import org.nauset.consensus.port.ForwardingStatus;
+import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
-import org.nauset.consensus.message.ForwardedEnvelopes;
-import org.nauset.consensus.message.ForwardingAllowance;
-import org.nauset.consensus.port.ForwardingStatus;
-import java.util.HashSet;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.nauset.consensus.port.PeerNetwork;
-import org.nauset.consensus.message.PeerVersion;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.HdrHistogram.Histogram;
 
 /** Ten validators with uplinks of 2.4 MB/s. Validator 0 gets 600 kB/s, whose broadcast would need over twice that. */
 class ForwardingTest {
@@ -33,6 +31,9 @@ class ForwardingTest {
     private static final int STEP_MILLIS = 10;
     private static final int INSTRUCTIONS_PER_STEP = 6;
     private static final List<Integer> FAULTY_INDEXES = List.of(1, 2, 3);
+
+    /** Without suspensions, each faulty proxy would cause about 20 timeouts per second. */
+    private static final long MAX_TIMEOUT_COUNT = 80;
 
     private final Histogram latencyMillis = new Histogram(3);
     private final Set<Integer> proxyIndexes = new HashSet<>();
@@ -91,18 +92,43 @@ class ForwardingTest {
         assertThat(proxyIndexes).isEmpty();
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"CENSOR", "ABUSE_FORWARDING", "WITHHOLD"})
-    void lyingProxiesKeepThePromise(FaultAction action) {
-        ScriptedCluster cluster = createCluster(
-                UPLINK_BYTES_PER_SECOND,
-                script -> script.lies = List.of(Fault.createLie(3, Fault.NO_END_SECONDS, action, FAULTY_INDEXES, 2)));
+    @Test
+    void censoringProxiesAreSuspended() {
+        ScriptedCluster cluster =
+                createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, FaultAction.CENSOR));
 
         runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
         runLoad(cluster, 8000, List.of(0), /* isMeasured= */ true);
 
-        assertThat(proxyIndexes).containsAll(FAULTY_INDEXES);
-        assertLatency(cluster, 3000);
+        assertLatency(cluster, 2000);
+        assertThat(cluster.getStatus(0).forwarding().timeoutCount()).isBetween(1L, MAX_TIMEOUT_COUNT);
+    }
+
+    @Test
+    void proxiesThatBeginToDropInTurnKeepThePromise() {
+        ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, _ -> {});
+        runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
+
+        for (int period = 0; period < 12; period++) {
+            int droppingIndex = FAULTY_INDEXES.get(period % FAULTY_INDEXES.size());
+            cluster.dropDeliveries(delivery ->
+                    delivery.message() instanceof ForwardedEnvelopes && delivery.recipient() == droppingIndex);
+            runLoad(cluster, 600, List.of(0), /* isMeasured= */ true);
+        }
+
+        assertLatency(cluster, 2500);
+    }
+
+    @Test
+    void forwardedFloodDoesNotSaturateTheProxies() {
+        ScriptedCluster cluster =
+                createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, FaultAction.ABUSE_FORWARDING));
+        List<Integer> honestIndexes = cluster.listRunningIndexes();
+
+        runLoad(cluster, 8000, honestIndexes, /* isMeasured= */ true);
+
+        assertLatency(cluster, 1500);
+        assertThat(cluster.getStatus(0).forwarding().proxiedBytes()).isPositive();
     }
 
     @Test
@@ -116,7 +142,7 @@ class ForwardingTest {
 
         runLoad(cluster, 4500, List.of(0), /* isMeasured= */ true);
 
-        assertThat(cluster.getStatus(0).forwarding().suspendedProxyCount()).isEqualTo(FAULTY_INDEXES.size());
+        assertThat(cluster.getStatus(0).forwarding().timeoutCount()).isBetween(1L, MAX_TIMEOUT_COUNT);
         assertLatency(cluster, 2000);
     }
 
@@ -161,16 +187,26 @@ class ForwardingTest {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
         cluster.runFor(3000);
         PeerNetwork liar = cluster.simulation.getNetwork().createPort(1);
-        liar.send(0, new ForwardedEnvelopes(List.of(cluster.signInstructions(0, "valid").getEncoded())));
+        liar.send(
+                0,
+                new ForwardedEnvelopes(
+                        List.of(cluster.signInstructions(0, "valid").getEncoded())));
         cluster.runFor(1000);
         long proxiedBytes = cluster.getStatus(0).forwarding().proxiedBytes();
         assertThat(proxiedBytes).isPositive();
 
         Envelope forged = Envelope.createUnsigned(
-                EntryKind.INSTRUCTION, /* isOrdered= */ false, cluster.getGateway().computeId(), 1, List.of(Bytes.EMPTY));
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                cluster.getGateway().computeId(),
+                1,
+                List.of(Bytes.EMPTY));
         liar.send(0, new ForwardedEnvelopes(List.of(forged.getEncoded())));
         cluster.runFor(100);
-        liar.send(0, new ForwardedEnvelopes(List.of(cluster.signInstructions(2, "valid").getEncoded())));
+        liar.send(
+                0,
+                new ForwardedEnvelopes(
+                        List.of(cluster.signInstructions(2, "valid").getEncoded())));
         List<Long> allowances = new ArrayList<>();
         cluster.observeDeliveries(delivery -> {
             if (delivery.sender() == 0
@@ -183,6 +219,10 @@ class ForwardingTest {
 
         assertThat(cluster.getStatus(0).forwarding().proxiedBytes()).isEqualTo(proxiedBytes);
         assertThat(allowances).isNotEmpty().containsOnly(0L);
+    }
+
+    private static void assignLie(ClusterScript script, FaultAction action) {
+        script.lies = List.of(Fault.createLie(3, Fault.NO_END_SECONDS, action, FAULTY_INDEXES, 2));
     }
 
     private ScriptedCluster createCluster(long uplinkBytesPerSecond, Consumer<ClusterScript> customizer) {
@@ -221,12 +261,15 @@ class ForwardingTest {
     /** Every measured instruction has a certified entry, and its outcome came within maxMillis. */
     private void assertLatency(ScriptedCluster cluster, long maxMillis) {
         cluster.runFor(maxMillis);
-        System.out.println("LAT " + new Throwable().getStackTrace()[1].getMethodName() + " " + latencyMillis.getValueAtPercentile(50) + " " + latencyMillis.getMaxValue() + " " + cluster.getStatus(0).forwarding());
         assertThat(latencyMillis.getTotalCount()).isEqualTo(measuredCount);
         assertThat(latencyMillis.getMaxValue()).isLessThanOrEqualTo(maxMillis);
-        List<Entry> entries = ScriptedCluster.listEntries(cluster.readBlocks(0, cluster.getStatus(0).certifiedHeight()));
+        List<Entry> entries = ScriptedCluster.listEntries(
+                cluster.readBlocks(0, cluster.getStatus(0).certifiedHeight()));
         Digest gatewayId = cluster.getGateway().computeId();
-        assertThat(entries.stream().filter(entry -> entry.clientId().equals(gatewayId) && entry.sequence() >= nextSequence - measuredCount).count())
+        assertThat(entries.stream()
+                        .filter(entry ->
+                                entry.clientId().equals(gatewayId) && entry.sequence() >= nextSequence - measuredCount)
+                        .count())
                 .isEqualTo(measuredCount);
     }
 }

@@ -125,6 +125,6 @@ public record ValidatorConfig(
                         MAX_ROUND_INTERVAL_MILLIS),
                 config.getLong("unit_cache_bytes", defaults.unitCacheBytes(), 0, 1L << 40),
                 defaults.pendingUnitBytes(),
- config.getLong("uplink_bytes_per_second", defaults.uplinkBytesPerSecond(), 0, 1L << 40));
+                config.getLong("uplink_bytes_per_second", defaults.uplinkBytesPerSecond(), 0, 1L << 40));
     }
 }

@@ -108,11 +108,26 @@ public final class ConsensusMetrics {
                 "suspected_validators",
                 "Validators with a recent unit that f + 1 others had to fetch.",
                 CoreStatus::suspectedCreatorCount);
-        addGauge("uplink_bytes_per_second", "The configured uplink, or its estimate, which is a lower bound on a wide link.", current -> current.forwarding().uplinkBytesPerSecond());
-        addGauge("suspended_proxies", "Peers that get no forwarded envelopes after a timeout.", current -> current.forwarding().suspendedProxyCount());
-        metrics.addCounter("forwarded_bytes", "Accepted envelopes sent to proxies.", () -> status.get().core().forwarding().forwardedBytes());
-        metrics.addCounter("proxied_bytes", "Other validators' envelopes in own units.", () -> status.get().core().forwarding().proxiedBytes());
-        metrics.addCounter("forwarding_timeouts", "Forwarded batches that were not final in time.", () -> status.get().core().forwarding().timeoutCount());
+        addGauge(
+                "uplink_bytes_per_second",
+                "The configured uplink, or its estimate, which is a lower bound on a wide link.",
+                current -> current.forwarding().uplinkBytesPerSecond());
+        addGauge(
+                "suspended_proxies",
+                "Peers that get no forwarded envelopes after a timeout.",
+                current -> current.forwarding().suspendedProxyCount());
+        metrics.addCounter(
+                "forwarded_bytes",
+                "Accepted envelopes sent to proxies.",
+                () -> status.get().core().forwarding().forwardedBytes());
+        metrics.addCounter(
+                "proxied_bytes",
+                "Other validators' envelopes in own units.",
+                () -> status.get().core().forwarding().proxiedBytes());
+        metrics.addCounter(
+                "forwarding_timeouts",
+                "Forwarded batches that were not final in time.",
+                () -> status.get().core().forwarding().timeoutCount());
         addGauge("retained_units", "Admitted units in memory.", CoreStatus::retainedUnitCount);
         addGauge("pending_unit_bytes", "Size of the units that wait for a parent.", CoreStatus::pendingBytes);
         metrics.addCounter(

@@ -1,6 +1,5 @@
 package org.nauset.validator.api;
 
-import org.nauset.consensus.port.ForwardingStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.CallOptions;
@@ -39,6 +38,7 @@ import org.assertj.core.util.Files;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.Polling;
 import org.nauset.protocol.api.AuthenticationToken;
@@ -293,7 +293,9 @@ final class ApiFixture implements AutoCloseable {
                 ledger.nextPosition,
                 height + lagBlockCount,
                 BackfillStatus.EMPTY,
-maintenance, ForwardingStatus.EMPTY, millisSinceCheckpoint,
+                maintenance,
+                ForwardingStatus.EMPTY,
+                millisSinceCheckpoint,
                 List.of(),
                 List.of(3),
                 0,

@@ -1,6 +1,5 @@
 package org.nauset.validator.runtime;
 
-import org.nauset.consensus.port.ForwardingStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nauset.validator.runtime.StatusSampler.SAMPLE_INTERVAL_NANOS;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.MaintenanceStatus;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.SampleChange;
@@ -42,7 +42,9 @@ class StatusSamplerTest {
             0,
             0,
             BackfillStatus.EMPTY,
-MaintenanceStatus.STARTING, ForwardingStatus.EMPTY, 0,
+            MaintenanceStatus.STARTING,
+            ForwardingStatus.EMPTY,
+            0,
             List.of(),
             List.of(),
             0,

@@ -125,7 +125,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
         long nowMillis = context.getNowMillis();
         if (nowMillis >= nextProbeMillis || needsCurrentEstimate()) {
             nextProbeMillis = nowMillis + MAX_PROBE_INTERVAL_MILLIS;
-            long unitBytes = UNIT_OVERHEAD_BYTES + unit.payload().getLength();
+            long unitBytes = (long) UNIT_OVERHEAD_BYTES + unit.payload().getLength();
             network.broadcast(new UplinkProbe(nowMillis, unitBytes * budget.getRecipientCount() + unitForwardedBytes));
         }
         probingPeers.stream()
